@@ -14,7 +14,7 @@ connection now limits its stack, by the size of its thread's. A worker's SIGSEGV
 write is decided.
 
 **Cost.** A device refuses SQL that needs over 768 KiB of stack (a quarter of a large stack, three quarters of a small
-one). Short scripts still run in the node's process.
+one).
 
 **Tests.** `sql/nested_expression_aborts_nodes`, `siblings/nested_view_aborts_device`, and 35 further shapes in
 `crates/script/tests/runner/nesting.rs`.
@@ -24,3 +24,30 @@ Running SQLite on a separate stack was not built, since the callbacks of Python 
 
 **Follow-up.** The test of further shapes later overflowed a stack of 1 MiB in name resolution, whose frames are larger
 than those of the expansion before it. Resolution and code generation now check the stack themselves.
+
+## Closing the class
+Guards on known functions had failed twice, so a node's own process now runs no SQL of a device.
+
+| Option | Verdict |
+| --- | --- |
+| An allowlist of compiled opcodes | Not built. K36 happened during compilation, and K247 in the runner's own hook, so it would have stopped neither. |
+| The existing workers for every script | A model tester measured a seventh of the inline rate. There are four, and they send no early rows. |
+| **A child process that the request's thread waits for** | Chosen. The sequencer, admission and early rows stay as they were. |
+
+An inline worker keeps the connection pool, and asks for each page over its socket. It is interrupted after 10 ms of CPU
+time, and killed at 50 ms, at 32 MiB of heap growth, or after 2 s of silence. Any death sends the script to the pool's
+workers, which alone can refuse it. `call_guard.c`, its nine patches of SQLite and the limit on a block are deleted.
+`recursion.patch` stays, since devices need it.
+
+**Cost.** Development builds ran alternately, twice each, on 32 cores with a load of 50 to 70 from other work.
+
+| Workload | In the node's process | In a child process |
+| --- | --- | --- |
+| `peak_few_rows.toml`, `checked`, scale 0.1, one core for each node: the nodes' CPU time for a commit | 4.87, 4.32 ms | 5.31, 5.21 ms |
+| `saturation.toml`, `script`, 2,000 commits/s offered to one volume: the same | 1.85, 1.94 ms | 3.37, 2.51 ms |
+| Its commits/s | 1,303, 1,638 | 801, 862 |
+
+So one volume's highest rate about halves, and is still twice the brief's 400. Each busy thread also has a process.
+
+**Tests.** `short_script_commits_once_although_its_process_dies_or_hangs`, `single_calls_that_would_take_minutes_are_refused`,
+`endless_scripts_do_not_hold_up_another_volume`.

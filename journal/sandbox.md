@@ -1,5 +1,7 @@
 # Where a node runs untrusted SQL
 
+Short runs have since moved to a child process, which replaced the guards below: see the journal of K36.
+
 ## Problem
 Release 0.1.0 ran every script on a pool of up to 1,024 threads, each with limits of its own. A review found three faults.
 - 96 queries that each sort 50 MB took a node past 3 GB. Nothing bounded the sum of the sandboxes.

@@ -54,7 +54,6 @@ fn main() {
         .map(|symbol| format!("#define {symbol} {SYMBOL_PREFIX}{symbol}\n"))
         .collect();
     wrapper.push_str(&amalgamation);
-    wrapper.push_str(include_str!("src/sqlite/call_guard.c"));
     let wrapper_path = PathBuf::from(env::var("OUT_DIR").expect("OUT_DIR")).join("wrapper.c");
     fs::write(&wrapper_path, wrapper).expect("OUT_DIR must be writable");
 

@@ -20,7 +20,7 @@ use crate::{
     memory::MemoryBudget,
     node::Node,
     operations::cluster::{Location, run_storage_monitor},
-    sandbox::{WORKER_MEMORY_BYTES, WorkerPool},
+    sandbox::{WORKER_MEMORY_BYTES, WorkerPool, maintain_inline_workers},
     telemetry::update_gauges,
     topology::{LocalShards, Topology},
 };
@@ -136,6 +136,7 @@ impl Node {
             interval.tick().await;
             self.sequencers.run_maintenance();
             self.workers.run_maintenance();
+            maintain_inline_workers();
             self.token_verifier.reload_keys();
             self.topology.placement.set_saturated(self.admission.is_saturated());
             update_gauges(self);

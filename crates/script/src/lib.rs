@@ -29,7 +29,7 @@ mod virtual_inputs;
 mod virtual_tables;
 mod write_set;
 
-pub use budget::attempt_short_run;
+pub use budget::{attempt_short_run, read_thread_cpu_time};
 pub use connection::{Connection, may_change_schema};
 pub use lazypage_vfs::{
     ContentVersion, DirtyPages, MemorySource, Omission, PageSource, PartialState, SourceSnapshot,

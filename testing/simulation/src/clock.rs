@@ -1,7 +1,7 @@
 //! Makes every clock of this process show the simulated time.
 //!
 //! `std::time` and SQLite's CPU limit read the C library's `clock_gettime`, so this program defines
-//! that function. Until [`start_clock`] it returns the real time, as in SQL workers.
+//! that function. Until [`start_clock`] or [`remove_cpu_limits`] it returns the real time.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,6 +19,19 @@ static ELAPSED_NS: AtomicU64 = AtomicU64::new(0);
 /// Must be called on the paused runtime.
 pub fn start_clock() {
     START_TIME.get_or_init(Instant::now);
+}
+
+/// Stops the clocks of a SQL worker and blocks its timer's signal, so that no result depends on the
+/// machine's speed. Must be called before any other thread exists.
+pub fn remove_cpu_limits() {
+    start_clock();
+    // SAFETY: `signals` is initialized before it is read.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGPROF);
+        libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
 }
 
 /// Follows the runtime's clock, which advances only while the runtime is parked.

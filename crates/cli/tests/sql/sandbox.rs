@@ -8,7 +8,7 @@ mod workers;
 
 use std::time::Duration;
 
-use lazypage_client::{ErrorKind, MemoryStore, WriteMode, parse_script};
+use lazypage_client::{ErrorKind, MemoryStore, WriteMode};
 use lazypage_core::Access;
 
 use crate::support::{JOBS_SQL, Volume, create_options, format_increment};
@@ -42,29 +42,6 @@ fn refused_scripts_have_no_effect_and_the_volume_continues() {
     }
     assert!(!path.exists() && device.list_outbox().is_empty());
     assert_eq!(volume.read_verified(SUM_VISITS), (cases.len() as i64).into());
-}
-
-#[test]
-fn endless_scripts_do_not_hold_up_another_volume() {
-    // Each script has its own table, so that the refusal of one does not block the others.
-    let create_table = |index| format!("CREATE TABLE counter_{index} AS SELECT 0 AS value;");
-    let slow_volume = Volume::create(&String::from_iter((0..200).map(create_table)));
-    let other_volumes = [(); 4].map(|()| Volume::create_on(slow_volume.cluster.clone(), JOBS_SQL));
-    let (slow_device, options) = (slow_volume.create_device(), create_options(WriteMode::Script));
-    // Together these take 400 s of CPU time, which is longer than any call below waits.
-    let submit_endless_script = |index| {
-        let sql = format!(
-            "UPDATE counter_{index} SET value = 1; {ENDLESS_SERIES} SELECT count(*) FROM n"
-        );
-        slow_device.submit_script(&parse_script(&sql, &[]), &options).unwrap()
-    };
-    let pending = Vec::from_iter((0..200).map(submit_endless_script));
-    assert_eq!(pending[0].wait().unwrap_err().kind, ErrorKind::LimitExceeded);
-    for volume in &other_volumes {
-        volume.create_device().execute(&format_increment(1), &[], &options).unwrap();
-    }
-    assert!(slow_device.get_status().queued_write_count > 0);
-    slow_volume.admin.delete_volume(&slow_volume.name).unwrap();
 }
 
 #[test]

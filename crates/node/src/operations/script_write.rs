@@ -22,7 +22,7 @@ use lazypage_shard::{PageChange, SnapshotView};
 use super::write::Writer;
 use crate::{
     blocking::run_blocking,
-    sandbox::{Changes, Interruption, PageList, ScriptOutput, SqlSession},
+    sandbox::{Changes, Interruption, PageList, Priority, ScriptOutput, SqlSession},
     sequencer::{Action, ScriptRun, Turn, TurnResult},
 };
 
@@ -147,7 +147,7 @@ impl Writer<'_> {
             self.context.node.sequencers.postpone_balancing(self.context.shard);
             session.replace_view(self.open_decided_head().await?);
             result = match session
-                .run_in_worker(&run.script, &self.sequencer.complete_options(run))
+                .run_in_worker(&run.script, &self.sequencer.complete_options(run), Priority::Low)
                 .await
             {
                 // Later commits have superseded the view. The head stays during the turn.
@@ -192,7 +192,8 @@ impl Writer<'_> {
                 if session.get_info().id != turn.head.snapshot.id {
                     bail!(Unavailable, "the leader of volume {} changed", self.volume_id);
                 }
-                session.run_in_worker(&run.script, &self.sequencer.complete_options(run)).await?
+                let options = self.sequencer.complete_options(run);
+                session.run_in_worker(&run.script, &options, Priority::Normal).await?
             }
         };
         let decision = match result {

@@ -38,18 +38,17 @@ pub async fn run_for_rows(
 
 /// Returns the encoded `Rows` frame of `output`, if it is worth sending ahead of `page_indexes`.
 pub fn encode_rows(
-    ScriptOutput { rows, read, .. }: ScriptOutput,
+    ScriptOutput { read, .. }: ScriptOutput,
     page_indexes: &[PageIndex],
     page_size: PageSize,
 ) -> Result<Option<Bytes>> {
     let page_bytes = page_indexes.len() * page_size.as_usize();
-    let Some((earlier_rows, read_token)) = read.map(|read| *read) else { return Ok(None) };
+    let Some((statements, read_token)) = read.map(|read| *read) else { return Ok(None) };
     // A token has a time zone if its query has used one, which was then this machine's.
     let uses_time_zone = read_token.queries.iter().any(|it| it.time_zone != TimeZone::Unknown);
     if uses_time_zone || page_indexes.len() < MIN_PAGE_COUNT || page_bytes > MAX_PAGE_BYTES {
         return Ok(None);
     }
-    let statements = earlier_rows.into_iter().chain([rows]).map(Into::into).collect();
     let pages = page_indexes.iter().copied().collect();
     let frame = encode_frame(&Frame::Rows(Box::new(QueryRows { statements, read_token, pages })))?;
     Ok(Some(frame).filter(|frame| frame.len() * MIN_SIZE_RATIO <= page_bytes))

@@ -1,49 +1,39 @@
-//! Runs a script on the calling thread, under limits that keep it to a few milliseconds.
+//! Runs a script in an inline worker, while the calling thread waits and serves its page reads.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use lazypage_core::{Error, ErrorKind, PageIndex, Result, error, script::Script};
-use lazypage_script::{
-    ConnectionPool, ContentVersion, PooledConnection, RunOptions, Sandbox, attempt_short_run,
-    is_terminal_error,
-};
-use lazypage_shard::SnapshotView;
-use lazypage_transport::batch::is_in_batch;
+use lazypage_core::{CompressedPage, Error, PageIndex, error, script::Script};
+use lazypage_script::{ContentVersion, RunOptions, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
-    Changes, ScriptOutput, ScriptResult, run_on_connection,
+    ScriptResult,
+    inline_pool::{ConnectionId, InlineWorker},
+    job::{ReadAhead, create_job},
+    protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
     source::{Pages, SharedPages},
 };
 
-const MAX_CPU_TIME: Duration = Duration::from_millis(5);
+/// After this CPU time a script is interrupted, between two of SQLite's instructions.
+pub const MAX_CPU_TIME: Duration = Duration::from_millis(10);
+/// After this CPU time the kernel ends the worker, wherever it is.
+const FATAL_CPU_TIME: Duration = Duration::from_millis(50);
 const MAX_MEMORY_BYTES: usize = 4 << 20;
 /// The limit on the changed pages, and on temporary data. Neither then reaches a file.
 const MAX_WRITTEN_BYTES: u64 = 2 << 20;
-/// One instruction can read a whole table, as that of `count(*)` does, with no check of the time.
+/// Bounds the node's own work for the reads of one run.
 const MAX_READ_BYTES: usize = 16 << 20;
-/// The limit on a script, on its result and on each value.
+/// The limit on a script, and on its result.
 const MAX_VALUE_BYTES: usize = 256 << 10;
-/// SQLite allocates the first pages of its cache as one block.
-const MAX_PAGES_PER_BLOCK: usize = 24;
-
-/// Returns the pool of the calling endpoint's thread, whose connections stay in one core's caches,
-/// or else the pool of all other threads.
-fn get_connection_pool() -> &'static ConnectionPool<SharedPages> {
-    static SHARED_POOL: ConnectionPool<SharedPages> = ConnectionPool::new();
-    thread_local! {
-        /// An endpoint's thread lasts as long as its node.
-        static OWN_POOL: &'static ConnectionPool<SharedPages> = Box::leak(Box::default());
-    }
-    if is_in_batch() { OWN_POOL.with(|pool| *pool) } else { &SHARED_POOL }
-}
+/// The limit on the pages that are sent in one message before the script has asked for them.
+const MAX_UNREQUESTED_BYTES: usize = 256 << 10;
 
 /// Why an inline run has no result.
 #[derive(Debug)]
 pub enum Interruption {
     /// This page is not in memory.
     PageMiss(PageIndex),
-    /// The script needs a worker.
+    /// The script needs a worker of the pool.
     LimitReached,
     /// The trace has as many pages as it may.
     TraceFull,
@@ -66,10 +56,16 @@ impl From<Interruption> for Error {
     }
 }
 
-/// The pages of one volume, and a connection on them while scripts follow each other.
+/// The pages of one volume, and a worker's connection on them while scripts follow each other.
 pub struct InlineRunner {
     pub(super) pages: SharedPages,
-    connection: Option<PooledConnection<'static, SharedPages>>,
+    connection: Option<ConnectionId>,
+    /// The version that the changes of the last run have become.
+    confirmed_version: Option<ContentVersion>,
+    /// The pages that the last run read before it missed one. Its repetition gets them at once.
+    repeated_indexes: Vec<PageIndex>,
+    /// The CPU time of the last run.
+    pub cpu_time: Duration,
 }
 
 fn tighten_limits(limits: Sandbox) -> Sandbox {
@@ -83,15 +79,21 @@ fn tighten_limits(limits: Sandbox) -> Sandbox {
 }
 
 impl InlineRunner {
-    pub fn new(view: SnapshotView) -> Self {
-        Self { pages: SharedPages(Arc::new(Mutex::new(Pages::new(view)))), connection: None }
+    pub fn new(view: lazypage_shard::SnapshotView) -> Self {
+        Self {
+            pages: SharedPages(Mutex::new(Pages::new(view))),
+            connection: None,
+            confirmed_version: None,
+            repeated_indexes: Vec::new(),
+            cpu_time: Duration::ZERO,
+        }
     }
 
     pub fn lock_pages(&self) -> MutexGuard<'_, Pages> {
         self.pages.0.lock()
     }
 
-    /// Returns the connection to the pool, which frees its memory for other volumes.
+    /// Lets the worker return the connection to its pool, which frees its memory for other volumes.
     pub fn release_connection(&mut self) {
         self.connection = None;
     }
@@ -99,69 +101,99 @@ impl InlineRunner {
     /// Declares that the pages at `version` are the result of the last run, which keeps SQLite's
     /// page cache.
     pub fn confirm_changes(&mut self, version: ContentVersion) {
-        self.connection.iter_mut().for_each(|connection| connection.confirm_changes(version));
+        self.confirmed_version = Some(version);
     }
 
-    /// Runs `script` without waiting for anything.
+    /// Runs `script` without waiting for anything but the worker.
     pub fn run_script(
         &mut self,
         script: &Script,
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
+        let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
+        self.cpu_time = Duration::ZERO;
         if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
             return Err(Interruption::LimitReached);
         }
-        let page_size = self.prepare_pages()?;
+        let initial_pages = self.collect_initial_pages()?;
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
-        let max_block_bytes = MAX_VALUE_BYTES.max(MAX_PAGES_PER_BLOCK * page_size);
-        let is_pinned = self.lock_pages().is_tracing_pin();
-        let result = attempt_short_run(MAX_CPU_TIME, max_block_bytes, || {
-            let connection = match &mut self.connection {
-                Some(connection) => connection,
-                empty => {
-                    let volume_id = self.pages.0.lock().view.get_info().volume_id;
-                    empty.insert(
-                        get_connection_pool().acquire_connection(volume_id, self.pages.clone())?,
-                    )
-                }
-            };
-            run_on_connection(connection, script, &options, is_pinned)
-        });
-        let interruption = self.lock_pages().interruption.take();
-        let is_over_limit = |error: &Error| error.kind == ErrorKind::LimitExceeded;
-        let Some(result) = result.filter(|result| !result.as_ref().is_err_and(is_over_limit))
-        else {
-            self.connection.take().iter_mut().for_each(PooledConnection::prevent_reuse);
-            return Err(Interruption::LimitReached);
+        let job = create_job(&self.pages, script, &options, FATAL_CPU_TIME);
+        let mut worker = InlineWorker::acquire(job.volume_id, previous.as_ref())?;
+        let previous_id = previous.map(|id| *id);
+        let kept_ids = worker.list_kept_connections();
+        let connection_id = **self.connection.insert(worker.create_connection_id());
+        let job = InlineJob {
+            job,
+            initial_pages,
+            previous_id,
+            confirmed_version,
+            kept_ids,
+            connection_id,
         };
-        let execution = match (interruption, result) {
-            (Some(interruption), _) => return Err(interruption),
-            (None, Ok(execution)) => execution,
-            (None, Err(error)) if is_terminal_error(&error) => return Ok(Err(error)),
-            (None, Err(error)) => return Err(Interruption::Fault(error)),
-        };
-        let changes = execution.changes.map(|dirty| {
-            let pages = dirty.iter().collect::<Result<_>>()?;
-            Result::<_>::Ok(Changes {
-                page_count: dirty.get_page_count(),
-                pages,
-                has_more: false,
-                rowid_changes: execution.rowid_changes,
-            })
-        });
-        let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
-        let read = execution.read_token.map(|token| Box::new((execution.earlier_rows, token)));
-        Ok(Ok(ScriptOutput { rows, recorded_script, changes: changes.transpose()?, read }))
+        self.serve_job(worker, NodeMessage::RunInline(Box::new(job)))
     }
 
-    /// Resets the limit on reads, and returns the page size. Without the first page, the pool would open a connection in vain.
-    fn prepare_pages(&self) -> Result<usize, Interruption> {
-        let mut pages = self.lock_pages();
-        pages.remaining_bytes = MAX_READ_BYTES;
-        if self.connection.is_none() {
-            pages.find_page(0)?;
+    /// Without the first page, the worker would open a connection in vain.
+    fn collect_initial_pages(&mut self) -> Result<Vec<(PageIndex, CompressedPage)>, Interruption> {
+        let pages = self.pages.0.lock();
+        let first_page = (0, CompressedPage(pages.find_page(0)?));
+        let max_count = MAX_UNREQUESTED_BYTES / pages.view.get_info().page_size.as_usize();
+        let indexes = self.repeated_indexes.drain(..).filter(|index| *index > 0).take(max_count);
+        let found = indexes.filter_map(|it| Some((it, CompressedPage(pages.find_page(it).ok()?))));
+        Ok(found.chain([first_page]).collect())
+    }
+
+    /// Sends `message`, and then pages until the script ends.
+    fn serve_job(
+        &mut self,
+        mut worker: InlineWorker,
+        mut message: NodeMessage<'_>,
+    ) -> Result<ScriptResult, Interruption> {
+        let mut pages = self.pages.0.lock();
+        let page_size = pages.view.get_info().page_size.as_usize();
+        let mut read_ahead = ReadAhead::new(MAX_UNREQUESTED_BYTES / page_size);
+        let (mut interruption, mut all_indexes, mut sent_bytes) = (None, Vec::new(), 0);
+        let result = loop {
+            let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(&message)
+            else {
+                self.cpu_time = FATAL_CPU_TIME;
+                return Err(Interruption::LimitReached);
+            };
+            interruption = interruption.or(pages.trace_pages(&read_indexes).err());
+            all_indexes.extend_from_slice(&read_indexes);
+            let index = match event {
+                WorkerEvent::PageMiss(index) => index,
+                WorkerEvent::FinishedInline { result, cpu_time } => {
+                    self.cpu_time = cpu_time;
+                    break result;
+                }
+                _ => return Err(error!(Internal, "a SQL worker lost its turn").into()),
+            };
+            let mut batch = Vec::new();
+            if sent_bytes > MAX_READ_BYTES {
+                interruption.get_or_insert(Interruption::LimitReached);
+            } else if interruption.is_none() {
+                let window = read_ahead.compute_window(index, read_indexes.len());
+                for index in (index..pages.snapshot.page_count).take(window) {
+                    match pages.find_page(index) {
+                        Ok(page) => batch.push(CompressedPage(page)),
+                        Err(cause) => {
+                            interruption = batch.is_empty().then_some(cause);
+                            break;
+                        }
+                    }
+                }
+            }
+            sent_bytes += batch.len() * page_size;
+            read_ahead.record_batch(index, batch.len());
+            message = NodeMessage::Pages(batch);
+        };
+        worker.release();
+        let result = result.ok_or(Interruption::LimitReached)?;
+        if matches!(interruption, Some(Interruption::PageMiss(_))) {
+            self.repeated_indexes = all_indexes;
         }
-        Ok(pages.view.get_info().page_size.as_usize())
+        interruption.map_or_else(|| Ok(result?), Err)
     }
 }

@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 
 use super::{
     Interruption, ScriptResult,
-    protocol::{Job, NodeMessage, WorkerEvent, WorkerMessage, encode_message},
+    protocol::{Job, NodeMessage, Priority, WorkerEvent, WorkerMessage, encode_message},
     source::SharedPages,
     worker::ExceededLimit,
     worker_pool::WorkerLease,
@@ -23,26 +23,56 @@ const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
 /// The CPU time that a traced script earns by reading, so that a scan of any size can finish.
 const TRACE_CPU_TIME_PER_KIB: Duration = Duration::from_micros(60);
 
+/// Decides how many consecutive pages answer a miss.
+pub struct ReadAhead {
+    max_window: usize,
+    /// The index after the last batch.
+    next_index: Option<PageIndex>,
+    batch_length: usize,
+}
+
+impl ReadAhead {
+    pub fn new(max_window: usize) -> Self {
+        Self { max_window, next_index: None, batch_length: 0 }
+    }
+
+    /// The window doubles for as long as the script uses what was read ahead. It has read
+    /// `read_count` new pages since its previous miss.
+    pub fn compute_window(&self, index: PageIndex, read_count: usize) -> usize {
+        let read_count = read_count.min(self.batch_length);
+        let is_scan = read_count > 1 || self.next_index == Some(index);
+        if is_scan { (2 * read_count).clamp(1, self.max_window) } else { 1 }
+    }
+
+    pub fn record_batch(&mut self, first_index: PageIndex, length: usize) {
+        (self.next_index, self.batch_length) = (first_index.checked_add(length as u32), length);
+    }
+}
+
 /// Serves the page reads of `script` until it ends. If this future is dropped, so is the process.
 pub async fn run_job(
     lease: &mut WorkerLease,
     shared: &SharedPages,
     script: &Script,
     options: &RunOptions,
+    priority: Priority,
 ) -> Result<ScriptResult, Interruption> {
     let script_bytes = count_message_bytes(script);
     let mut limits = options.sandbox.unwrap_or_default();
     limits.max_memory_bytes = limits.max_memory_bytes.min(lease.get_max_heap_bytes());
     let options = RunOptions { sandbox: Some(limits), ..options.clone() };
     let limits = limits.extend_for_parameters(script_bytes);
-    let job = create_job(shared, script, &options, limits.max_cpu_time);
-    let max_window = MAX_READ_AHEAD_BYTES / job.page_size.as_usize();
-    let encode_job = || encode_message(&NodeMessage::Run(Box::new(job)));
+    let mut job = create_job(shared, script, &options, limits.max_cpu_time);
+    if shared.0.lock().trace.is_some() {
+        job.cpu_time_per_page = TRACE_CPU_TIME_PER_KIB * u32::from(job.page_size) / 1024;
+    }
+    let mut read_ahead = ReadAhead::new(MAX_READ_AHEAD_BYTES / job.page_size.as_usize());
+    let encode_job = || encode_message(&NodeMessage::Run(Box::new(job), priority));
     let is_large = script_bytes > LARGE_SCRIPT_BYTES;
     let mut message = if is_large { block_in_place(encode_job) } else { encode_job() }?;
     lease.is_reusable = false;
     let worker = lease.get_worker()?;
-    let (mut interruption, mut next_index) = (None, None);
+    let mut interruption = None;
     let result = loop {
         let WorkerMessage { read_indexes, event } = match worker.exchange_message(message).await? {
             Ok(reply) => reply,
@@ -57,21 +87,13 @@ pub async fn run_job(
                 return interruption.map_or(Ok(Err(error)), Err);
             }
         };
-        let traced = {
-            let mut pages = shared.0.lock();
-            (read_indexes.iter()).try_for_each(|&it| {
-                if pages.is_applied(it) { pages.trace_page(it) } else { Ok(()) }
-            })
-        };
-        interruption = interruption.or(traced.err());
+        interruption = interruption.or(shared.0.lock().trace_pages(&read_indexes).err());
         let index = match event {
             WorkerEvent::PageMiss(index) => index,
             WorkerEvent::Finished(result) => break result,
-            WorkerEvent::MorePages(_) => break Err(error!(Internal, "a SQL worker lost its turn")),
+            _ => break Err(error!(Internal, "a SQL worker lost its turn")),
         };
-        // The window doubles for as long as the script uses what was read ahead.
-        let is_scan = read_indexes.len() > 1 || next_index == Some(index);
-        let window = if is_scan { (2 * read_indexes.len()).clamp(1, max_window) } else { 1 };
+        let window = read_ahead.compute_window(index, read_indexes.len());
         let mut pages = Vec::new();
         if interruption.is_none() {
             match read_consecutive_pages(shared, index, window).await {
@@ -79,7 +101,7 @@ pub async fn run_job(
                 Err(error) => interruption = Some(error.into()),
             }
         }
-        next_index = index.checked_add(pages.len() as u32);
+        read_ahead.record_batch(index, pages.len());
         message = encode_message(&NodeMessage::Pages(pages))?;
     };
     let changes = result.iter().flatten().filter_map(|output| output.changes.as_ref());
@@ -87,7 +109,7 @@ pub async fn run_job(
     interruption.map_or_else(|| Ok(result?), Err)
 }
 
-fn create_job<'a>(
+pub fn create_job<'a>(
     shared: &SharedPages,
     script: &'a Script,
     options: &'a RunOptions,
@@ -95,7 +117,6 @@ fn create_job<'a>(
 ) -> Job<'a> {
     let pages = shared.0.lock();
     let page_size = pages.view.get_info().page_size;
-    let earned_time = TRACE_CPU_TIME_PER_KIB * u32::from(page_size) / 1024;
     Job {
         volume_id: pages.view.get_info().volume_id,
         page_size,
@@ -105,7 +126,7 @@ fn create_job<'a>(
         options: Cow::Borrowed(options),
         is_pinned: pages.is_tracing_pin(),
         max_cpu_time,
-        cpu_time_per_page: pages.trace.as_ref().map_or(Duration::ZERO, |_| earned_time),
+        cpu_time_per_page: Duration::ZERO,
     }
 }
 

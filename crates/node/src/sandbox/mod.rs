@@ -1,15 +1,19 @@
-//! Runs untrusted SQL, one script at a time, so that it can neither stall nor exhaust the node.
+//! Runs untrusted SQL in child processes, so that it can neither abort, stall nor exhaust the node.
 //!
-//! A script first runs `inline`, on the async thread, for a few milliseconds and without waiting for
-//! a page. If that does not suffice, it runs again in a `worker`: a process of lower priority, which
-//! is killed at the script's CPU limit, or when the request ends. Only a worker's limits refuse a
-//! script, so its result does not depend on where it ran. See `journal/sandbox.md`.
+//! A script first runs `inline`: the request's thread waits for a process that has a few milliseconds
+//! and only pages that are in memory. If that does not suffice, or the process dies, the script runs
+//! again in a `worker` of the pool, which is killed at the script's CPU limit, or when the request
+//! ends. Only those limits refuse a script, so its result does not depend on where it ran.
+//! See `journal/sandbox.md`.
 
 mod heap_limit;
 mod inline;
+mod inline_pool;
+mod inline_process;
 mod job;
 mod penalties;
 mod protocol;
+mod remote_source;
 mod session;
 mod source;
 mod worker;
@@ -20,13 +24,15 @@ use bytes::Bytes;
 use lazypage_core::{
     PageIndex, Result,
     script::{ReadToken, RowidChanges, Rows, Script},
+    wire::StatementRows,
 };
-use lazypage_script::{Connection, Execution, PageSource, RunOptions};
 
 pub use self::{
     heap_limit::LimitedAllocator,
     inline::{InlineRunner, Interruption},
+    inline_pool::maintain_inline_workers,
     penalties::Penalties,
+    protocol::Priority,
     session::SqlSession,
     source::{Trace, describe_snapshot},
     worker_pool::{WORKER_MEMORY_BYTES, WorkerPool},
@@ -43,9 +49,8 @@ pub struct ScriptOutput {
     /// In the recording modes.
     pub recorded_script: Option<Box<Script>>,
     pub changes: Option<Changes>,
-    /// The earlier rows and the read token, if the options ask for them. Only an inline run has them.
-    #[serde(skip)]
-    pub read: Option<Box<(Vec<Rows>, ReadToken)>>,
+    /// The rows of all statements and the read token, if the options ask for it. `rows` is then empty.
+    pub read: Option<Box<(Vec<StatementRows>, ReadToken)>>,
 }
 
 /// The pages that a script changed.
@@ -62,17 +67,3 @@ pub struct Changes {
 
 /// The result of a script that has run. The error is its own, and so is final on that snapshot.
 pub type ScriptResult = Result<ScriptOutput>;
-
-/// Runs `script`. For a pinned one, it also reads the pages that an edit of its rows needs.
-fn run_on_connection<S: PageSource + 'static>(
-    connection: &mut Connection<S>,
-    script: &Script,
-    options: &RunOptions,
-    is_pinned: bool,
-) -> Result<Execution> {
-    if is_pinned {
-        connection.trace_pinned_script(script, options)
-    } else {
-        connection.run_script(script, options)
-    }
-}

@@ -12,11 +12,11 @@ use lazypage_core::{VolumeId, script::Script};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
-/// Wasted time is repaid at this multiple, so one key wastes at most 1% of a core.
+/// Wasted time is repaid at this multiple, so one key wastes a few percent of a core.
 const REPAYMENT_FACTOR: u32 = 100;
 /// The debt that is tolerated.
 const MAX_DEBT: Duration = Duration::from_secs(2);
-/// More wall time than this in one attempt may be a stall of the machine.
+/// One attempt counts as at most this, so that only repeated waste excludes a key.
 const MAX_CHARGED_TIME: Duration = Duration::from_millis(15);
 const CAPACITY: usize = 16_384;
 

@@ -2,7 +2,7 @@
 //!
 //! Each is a 32-bit length and a postcard value. The two sides take turns, and the node starts.
 
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, io::Read, time::Duration};
 
 use lazypage_core::{CompressedPage, PageIndex, PageSize, Result, VolumeId, error, script::Script};
 use lazypage_script::{ContentVersion, RunOptions};
@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{PageList, ScriptResult};
 
-pub const LENGTH_BYTES: usize = size_of::<u32>();
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// A message up to this size takes one system call to read.
+pub const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 
 /// One script, and the snapshot that it runs on.
 #[derive(Serialize, Deserialize)]
@@ -28,9 +30,32 @@ pub struct Job<'a> {
     pub cpu_time_per_page: Duration,
 }
 
+/// A job for an inline worker.
+#[derive(Serialize, Deserialize)]
+pub struct InlineJob<'a> {
+    pub job: Job<'a>,
+    pub initial_pages: Vec<(PageIndex, CompressedPage)>,
+    /// The `connection_id` of the job whose connection this one continues, if the worker has it.
+    pub previous_id: Option<u64>,
+    /// The version that the changes of that job have become.
+    pub confirmed_version: Option<ContentVersion>,
+    /// The other connections that the worker is to keep.
+    pub kept_ids: Vec<u64>,
+    pub connection_id: u64,
+}
+
+/// How a worker of the pool competes with its node for a processor.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Priority {
+    Low,
+    /// For a script that has its volume's turn, which other writes wait for.
+    Normal,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum NodeMessage<'a> {
-    Run(Box<Job<'a>>),
+    Run(Box<Job<'a>>, Priority),
+    RunInline(Box<InlineJob<'a>>),
     /// Consecutive pages from the requested index on. Without any, the script is to fail.
     Pages(Vec<CompressedPage>),
     /// Asks for `MorePages`.
@@ -50,6 +75,8 @@ pub enum WorkerEvent {
     PageMiss(PageIndex),
     /// The outer error is not the script's own.
     Finished(Result<ScriptResult>),
+    /// `result` is absent if the script has reached an inline limit.
+    FinishedInline { result: Option<Result<ScriptResult>>, cpu_time: Duration },
     /// The next changed pages. None means that all have been sent.
     MorePages(Result<PageList>),
 }
@@ -61,6 +88,22 @@ pub fn encode_message(message: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
     bytes.extend(u32::try_from(length).map_err(|it| describe(&it))?.to_le_bytes());
     postcard::to_extend(message, bytes).map_err(|it| describe(&it))
+}
+
+/// Blocks until a message has arrived, and returns it without its length.
+pub fn read_body(socket: &mut impl Read, max_bytes: usize) -> std::io::Result<Vec<u8>> {
+    let mut length = [0; LENGTH_BYTES];
+    socket.read_exact(&mut length)?;
+    let mut body = allocate_body(u32::from_le_bytes(length), max_bytes)?;
+    socket.read_exact(&mut body).map(|()| body)
+}
+
+/// Returns the buffer for a message of `length` bytes, unless that exceeds `max_bytes`.
+pub fn allocate_body(length: u32, max_bytes: usize) -> std::io::Result<Vec<u8>> {
+    if length as usize > max_bytes {
+        return Err(std::io::Error::other(format!("its message has {length} bytes")));
+    }
+    Ok(vec![0; length as usize])
 }
 
 pub fn decode_message<T: DeserializeOwned>(body: &[u8]) -> Result<T> {

@@ -10,7 +10,7 @@ use lazypage_shard::SnapshotView;
 use lazypage_transport::batch::yield_if_overdue;
 
 use super::{
-    Changes, InlineRunner, Interruption, PageList, ScriptResult, Trace,
+    Changes, InlineRunner, Interruption, PageList, Priority, ScriptResult, Trace,
     job::run_job,
     protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
     worker_pool::WorkerLease,
@@ -83,7 +83,9 @@ impl<'a> SqlSession<'a> {
         keeps_changes: bool,
     ) -> Result<ScriptResult, Interruption> {
         let mut result = match self.run_inline(script, options).await {
-            Err(Interruption::LimitReached) => self.run_in_worker(script, options).await,
+            Err(Interruption::LimitReached) => {
+                self.run_in_worker(script, options, Priority::Low).await
+            }
             result => result,
         }?;
         let changes = result.as_mut().ok().and_then(|output| output.changes.take());
@@ -97,7 +99,7 @@ impl<'a> SqlSession<'a> {
         Ok(result)
     }
 
-    /// Runs `script` on this thread, again after each page that it has to wait for.
+    /// Runs `script` inline, again after each page that it has to wait for.
     pub async fn run_inline(
         &mut self,
         script: &Script,
@@ -114,9 +116,8 @@ impl<'a> SqlSession<'a> {
                 break;
             }
             yield_if_overdue().await;
-            let started_at = Instant::now();
             let result = self.runner.run_script(script, options);
-            let duration = started_at.elapsed();
+            let duration = self.runner.cpu_time;
             self.inline_time += duration;
             match result {
                 Err(Interruption::PageMiss(index)) => self.fetch_page(index).await?,
@@ -173,11 +174,12 @@ impl<'a> SqlSession<'a> {
         &mut self,
         script: &Script,
         options: &RunOptions,
+        priority: Priority,
     ) -> Result<ScriptResult, Interruption> {
         self.lease_worker().await?;
         metrics::counter!("lazypage_worker_scripts_total").increment(1);
         let lease = self.worker.as_mut().expect("a worker was just leased");
-        let run = Box::pin(run_job(lease, &self.runner.pages, script, options));
+        let run = Box::pin(run_job(lease, &self.runner.pages, script, options, priority));
         self.context.wait_with_progress(run, || true).await
     }
 

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Result, bail, error, limits::MAX_MESSAGE_BYTES};
+use lazypage_core::{Error, Result, bail, error, limits::MAX_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     WORKER_COMMAND,
-    protocol::{WorkerMessage, decode_message},
+    protocol::{WorkerMessage, allocate_body, decode_message, read_body},
 };
 
 /// A recorded script holds its staged parameters.
@@ -47,28 +47,43 @@ fn find_executable() -> std::io::Result<PathBuf> {
     if link.exists() { Ok(link) } else { std::env::current_exe() }
 }
 
+/// Starts a worker with the further `arguments`. Dropping the child kills it.
+pub fn start_process(
+    arguments: &[&str],
+) -> std::io::Result<(Child, std::os::unix::net::UnixStream)> {
+    let (socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
+    let process = Command::new(find_executable()?)
+        .arg0("lazypage")
+        .arg(WORKER_COMMAND)
+        .args(arguments)
+        // The node's environment may hold credentials.
+        .env_clear()
+        .envs(["TMPDIR", "TZ"].iter().filter_map(|it| Some((it, std::env::var_os(it)?))))
+        .stdin(OwnedFd::from(worker_socket))
+        .stdout(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()?;
+    Ok((process, socket))
+}
+
+pub fn describe_start_failure(cause: std::io::Error) -> Error {
+    error!(Unavailable, "cannot start a SQL worker: {cause}")
+}
+
+/// Returns whether this is the seeded simulation, which must not depend on real time.
+pub fn is_simulated() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+}
+
 impl Worker {
     pub fn start() -> Result<Self> {
         let start = || {
-            let (socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
-            let process = Command::new(find_executable()?)
-                .arg0("lazypage")
-                .arg(WORKER_COMMAND)
-                // The node's environment may hold credentials.
-                .env_clear()
-                .envs(["TMPDIR", "TZ"].iter().filter_map(|it| Some((it, std::env::var_os(it)?))))
-                .stdin(OwnedFd::from(worker_socket))
-                .stdout(Stdio::null())
-                .kill_on_drop(true)
-                .spawn()?;
+            let (process, socket) = start_process(&[])?;
             socket.set_nonblocking(true)?;
-            std::io::Result::Ok(Self {
-                process,
-                socket: BufReader::new(UnixStream::from_std(socket)?),
-            })
+            Ok(Self { process, socket: BufReader::new(UnixStream::from_std(socket)?) })
         };
         metrics::counter!("lazypage_sql_workers_started_total").increment(1);
-        start().map_err(|cause| error!(Unavailable, "cannot start a SQL worker: {cause}"))
+        start().map_err(describe_start_failure)
     }
 
     pub fn is_running(&mut self) -> bool {
@@ -100,30 +115,23 @@ impl Worker {
     }
 
     async fn exchange_bytes(&mut self, message: Vec<u8>) -> std::io::Result<Vec<u8>> {
-        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        if is_simulated() {
             return self.exchange_bytes_blocking(&message);
         }
         self.socket.write_all(&message).await?;
         drop(message);
-        let length = self.socket.read_u32_le().await? as usize;
-        if length > MAX_REPLY_BYTES {
-            return Err(std::io::Error::other(format!("its reply has {length} bytes")));
-        }
-        let mut body = vec![0; length];
+        let mut body = allocate_body(self.socket.read_u32_le().await?, MAX_REPLY_BYTES)?;
         self.socket.read_exact(&mut body).await?;
         Ok(body)
     }
 
     /// For the seeded simulation, whose clock must not advance while the process works.
     fn exchange_bytes_blocking(&mut self, message: &[u8]) -> std::io::Result<Vec<u8>> {
-        use std::io::{Read, Write};
+        use std::io::Write;
         let descriptor = self.socket.get_ref().as_fd().try_clone_to_owned()?;
         let mut socket = std::os::unix::net::UnixStream::from(descriptor);
         socket.set_nonblocking(false)?;
         socket.write_all(message)?;
-        let mut length = [0; 4];
-        socket.read_exact(&mut length)?;
-        let mut body = vec![0; u32::from_le_bytes(length) as usize];
-        socket.read_exact(&mut body).map(|()| body)
+        read_body(&mut socket, MAX_REPLY_BYTES)
     }
 }

@@ -3,19 +3,14 @@
 //! The kernel ends the process with SIGPROF when a script has used up its CPU time, wherever it is.
 
 use std::{
-    collections::VecDeque,
-    io::{Read, Write},
     os::{fd::AsFd, unix::net::UnixStream},
     sync::Arc,
     time::Duration,
 };
 
-use lazypage_core::{
-    CompressedPage, PageIndex, PageSet, PageSize, Result, bail, count_memory_bytes,
-    limits::MAX_INLINE_COMMIT_BYTES,
-};
+use lazypage_core::{PageIndex, Result, bail, count_memory_bytes, limits::MAX_INLINE_COMMIT_BYTES};
 use lazypage_script::{
-    ConnectionPool, DirtyPages, PageSource, RunOptions, Sandbox, SourceSnapshot, is_terminal_error,
+    ConnectionPool, DirtyPages, Execution, PooledConnection, Sandbox, is_terminal_error,
 };
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -23,93 +18,23 @@ use rustix::event::{PollFd, PollFlags, poll};
 use super::{
     Changes, PageList, ScriptOutput, ScriptResult,
     heap_limit::limit_heap,
-    protocol::{
-        Job, LENGTH_BYTES, NodeMessage, WorkerEvent, WorkerMessage, decode_message, encode_message,
-    },
-    run_on_connection,
+    inline_process::serve_inline_jobs,
+    protocol::{Job, NodeMessage, Priority, WorkerEvent},
+    remote_source::{Channel, RemoteSource},
     worker_pool::WORKER_BUFFER_BYTES,
 };
 
 /// The argument with which the node's executable must call [`run_sql_worker`].
 pub const WORKER_COMMAND: &str = "sql-worker";
-/// A worker gets about a tenth of a core that the node also needs.
+/// The further argument that makes it an inline worker.
+pub const INLINE_ARGUMENT: &str = "inline";
+/// A job of low priority gets about a tenth of a core that the node also needs.
 const NICENESS: i32 = 10;
-/// Two, so that a read of an interior page does not drop the leaves that were read ahead.
-const KEPT_BATCH_COUNT: usize = 2;
-
-/// The worker's end of the socket.
-struct Channel {
-    socket: UnixStream,
-    /// For the next message.
-    read_indexes: Vec<PageIndex>,
-}
-
-impl Channel {
-    fn send_event(&mut self, event: WorkerEvent) -> Result<()> {
-        let read_indexes = std::mem::take(&mut self.read_indexes);
-        Ok(self.socket.write_all(&encode_message(&WorkerMessage { read_indexes, event })?)?)
-    }
-
-    fn receive_message(&mut self) -> Result<NodeMessage<'static>> {
-        let mut length = [0; LENGTH_BYTES];
-        self.socket.read_exact(&mut length)?;
-        let mut body = vec![0; u32::from_le_bytes(length) as usize];
-        self.socket.read_exact(&mut body)?;
-        decode_message(&body)
-    }
-}
-
-struct RemoteSource {
-    channel: Arc<Mutex<Channel>>,
-    page_size: PageSize,
-    snapshot: SourceSnapshot,
-    /// The latest replies of the node: the first index, and consecutive pages.
-    batches: VecDeque<(PageIndex, Vec<CompressedPage>)>,
-    read_pages: PageSet,
-    cpu_time_per_page: Duration,
-}
-
-impl RemoteSource {
-    fn find_page(&self, index: PageIndex) -> Option<&CompressedPage> {
-        self.batches
-            .iter()
-            .find_map(|(first, pages)| pages.get(index.checked_sub(*first)? as usize))
-    }
-}
-
-impl PageSource for RemoteSource {
-    fn get_page_size(&self) -> PageSize {
-        self.page_size
-    }
-
-    fn begin_read(&mut self) -> Result<SourceSnapshot> {
-        Ok(self.snapshot)
-    }
-
-    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
-        let mut channel = self.channel.lock();
-        channel.read_indexes.extend(self.read_pages.insert(index).then_some(index));
-        if let Some(found) = self.find_page(index) {
-            return found.decompress_into(page);
-        }
-        let extension = self.cpu_time_per_page * channel.read_indexes.len() as u32;
-        if !extension.is_zero() {
-            replace_cpu_timer(replace_cpu_timer(Duration::ZERO) + extension);
-        }
-        channel.send_event(WorkerEvent::PageMiss(index))?;
-        let pages = match channel.receive_message()? {
-            NodeMessage::Pages(pages) if !pages.is_empty() => pages,
-            _ => bail!(NotResident, "the node did not send page {index}"),
-        };
-        pages[0].decompress_into(page)?;
-        self.batches.truncate(KEPT_BATCH_COUNT - 1);
-        self.batches.push_front((index, pages));
-        Ok(())
-    }
-}
+/// The default size of a main thread's stack.
+const STACK_BYTES: usize = 8 << 20;
 
 /// Sets the CPU time after which the process ends, and returns the previous one. Zero means never.
-fn replace_cpu_timer(remaining: Duration) -> Duration {
+pub fn replace_cpu_timer(remaining: Duration) -> Duration {
     // SAFETY: all zeros are a valid timer, and both pointers are valid during the call.
     let previous = unsafe {
         let [mut timer, mut previous]: [libc::itimerval; 2] = std::mem::zeroed();
@@ -126,7 +51,7 @@ fn replace_cpu_timer(remaining: Duration) -> Duration {
 }
 
 /// The changed pages that have not been sent.
-struct UnsentPages {
+pub struct UnsentPages {
     pages: DirtyPages,
     indexes: std::vec::IntoIter<PageIndex>,
 }
@@ -140,6 +65,45 @@ impl UnsentPages {
     }
 }
 
+/// Runs the script of `job`. For a pinned one, it also reads the pages that an edit of its rows needs.
+pub fn run_on_connection(
+    connection: &mut PooledConnection<'_, RemoteSource>,
+    job: &Job<'_>,
+) -> Result<Execution> {
+    match job.is_pinned {
+        true => connection.trace_pinned_script(&job.script, &job.options),
+        false => connection.run_script(&job.script, &job.options),
+    }
+}
+
+/// Builds the reply for `result`. `unsent` receives the changed pages that do not fit it.
+pub fn convert_execution(
+    result: Result<Execution>,
+    unsent: &mut Option<UnsentPages>,
+) -> Result<ScriptResult> {
+    let mut execution = match result {
+        Err(error) if is_terminal_error(&error) => return Ok(Err(error)),
+        result => result?,
+    };
+    let mut changes = None;
+    if let Some(pages) = execution.changes {
+        let page_count = pages.get_page_count();
+        let indexes = Vec::from_iter(pages.get_indexes().iter()).into_iter();
+        let mut remaining = UnsentPages { pages, indexes };
+        let (pages, has_more) = (remaining.take_batch()?, remaining.indexes.len() > 0);
+        changes =
+            Some(Changes { page_count, pages, has_more, rowid_changes: execution.rowid_changes });
+        *unsent = has_more.then_some(remaining);
+    }
+    let read = execution.read_token.map(|token| {
+        let results =
+            execution.earlier_rows.into_iter().chain([std::mem::take(&mut execution.rows)]);
+        Box::new((results.map(Into::into).collect(), token))
+    });
+    let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
+    Ok(Ok(ScriptOutput { rows, recorded_script, changes, read }))
+}
+
 struct WorkerProcess {
     channel: Arc<Mutex<Channel>>,
     connections: ConnectionPool<RemoteSource>,
@@ -147,61 +111,34 @@ struct WorkerProcess {
 }
 
 impl WorkerProcess {
-    fn run_job(&mut self, job: Job<'_>) -> Result<ScriptResult> {
-        let Job {
-            volume_id,
-            page_size,
-            page_count,
-            version,
-            script,
-            options,
-            is_pinned,
-            max_cpu_time,
-            cpu_time_per_page,
-        } = job;
-        let source = RemoteSource {
-            channel: self.channel.clone(),
-            page_size,
-            snapshot: SourceSnapshot { page_count, version },
-            batches: VecDeque::new(),
-            read_pages: PageSet::default(),
-            cpu_time_per_page,
-        };
-        let limits = options.sandbox.unwrap_or_default();
-        let sandbox = Some(Sandbox { max_cpu_time: Duration::MAX, ..limits });
-        let options = RunOptions { sandbox, ..options.into_owned() };
+    fn run_job(&mut self, mut job: Job<'_>) -> Result<ScriptResult> {
+        let source = RemoteSource::new(self.channel.clone(), &job, Vec::new());
+        let limits = job.options.sandbox.unwrap_or_default();
+        job.options.to_mut().sandbox = Some(Sandbox { max_cpu_time: Duration::MAX, ..limits });
         // A recording copies the script, and adds an expectation to each statement.
         let max_heap_bytes =
-            limits.max_memory_bytes + 2 * WORKER_BUFFER_BYTES + 8 * count_memory_bytes(&script);
+            limits.max_memory_bytes + 2 * WORKER_BUFFER_BYTES + 8 * count_memory_bytes(&job.script);
         self.unsent = None;
-        replace_cpu_timer(max_cpu_time);
-        let result =
-            (self.connections.acquire_connection(volume_id, source)).and_then(|mut connection| {
-                limit_heap(max_heap_bytes, || {
-                    run_on_connection(&mut connection, &script, &options, is_pinned)
-                })
-            });
+        replace_cpu_timer(job.max_cpu_time);
+        let result = self
+            .connections
+            .acquire_connection(job.volume_id, source)
+            .and_then(|mut it| limit_heap(max_heap_bytes, || run_on_connection(&mut it, &job)));
         replace_cpu_timer(Duration::ZERO);
-        let execution = match result {
-            Err(error) if is_terminal_error(&error) => return Ok(Err(error)),
-            result => result?,
-        };
-        let mut changes = None;
-        if let Some(pages) = execution.changes {
-            let page_count = pages.get_page_count();
-            let indexes = Vec::from_iter(pages.get_indexes().iter()).into_iter();
-            let mut unsent = UnsentPages { pages, indexes };
-            let (pages, has_more) = (unsent.take_batch()?, unsent.indexes.len() > 0);
-            changes = Some(Changes {
-                page_count,
-                pages,
-                has_more,
-                rowid_changes: execution.rowid_changes,
-            });
-            self.unsent = has_more.then_some(unsent);
-        }
-        let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
-        Ok(Ok(ScriptOutput { rows, recorded_script, changes, read: None }))
+        convert_execution(result, &mut self.unsent)
+    }
+
+    /// On Linux each thread has its own niceness, which it cannot lower again.
+    fn run_job_at_low_priority(&mut self, job: Job<'_>) -> Result<ScriptResult> {
+        std::thread::scope(|scope| {
+            let thread =
+                std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || {
+                    // The job still runs if this is not permitted.
+                    _ = rustix::process::nice(NICENESS);
+                    self.run_job(job)
+                });
+            thread?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 }
 
@@ -227,27 +164,33 @@ fn restrict_processors() -> std::io::Result<()> {
 /// Serves the node at the other end of the standard input, and ends the process when that has gone.
 pub fn run_sql_worker() -> Result<std::convert::Infallible> {
     let socket = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    // The worker still works if one of these three is not permitted.
-    #[cfg(target_os = "linux")]
-    let _ = restrict_processors();
-    let _ = rustix::process::nice(NICENESS);
+    // The worker still works if this is not permitted.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     // SAFETY: this only restores the default action, in case the node's parent ignored the signal.
     unsafe { libc::signal(libc::SIGPROF, libc::SIG_DFL) };
-    let watched_socket = socket.try_clone()?;
+    let channel = Arc::new(Mutex::new(Channel::new(socket.try_clone()?)));
+    if std::env::args_os().nth(2).is_some_and(|argument| argument == INLINE_ARGUMENT) {
+        return serve_inline_jobs(&channel);
+    }
+    #[cfg(target_os = "linux")]
+    let _ = restrict_processors();
     std::thread::spawn(move || {
         // A hang-up is reported without being requested.
-        while poll(&mut [PollFd::new(&watched_socket, PollFlags::empty())], None).is_err() {}
+        while poll(&mut [PollFd::new(&socket, PollFlags::empty())], None).is_err() {}
         std::process::exit(0);
     });
 
-    let channel = Arc::new(Mutex::new(Channel { socket, read_indexes: Vec::new() }));
     let connections = ConnectionPool::with_capacity(1);
     let mut process = WorkerProcess { channel: channel.clone(), connections, unsent: None };
     loop {
         let message = channel.lock().receive_message()?;
         let event = match (message, &mut process.unsent) {
-            (NodeMessage::Run(job), _) => WorkerEvent::Finished(process.run_job(*job)),
+            (NodeMessage::Run(job, Priority::Normal), _) => {
+                WorkerEvent::Finished(process.run_job(*job))
+            }
+            (NodeMessage::Run(job, Priority::Low), _) => {
+                WorkerEvent::Finished(process.run_job_at_low_priority(*job))
+            }
             (NodeMessage::ReadMorePages, Some(unsent)) => {
                 WorkerEvent::MorePages(unsent.take_batch())
             }

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -86,7 +86,7 @@ pub enum TurnResult {
     Superseded {
         outcome_count: u64,
     },
-    /// The inline run has no result. It took this long.
+    /// The inline run has no result. It took this much CPU time.
     Interrupted(Interruption, Duration),
     /// The head is not the `required_lsn` of the script, or the script needs a worker.
     NeedsRecording,
@@ -158,14 +158,13 @@ impl Turn {
             return Ok(TurnResult::NeedsRecording);
         }
         self.load_head()?;
-        let (options, started_at) = (self.get_sequencer().complete_options(run), Instant::now());
-        let result = self.get_sequencer().runner.lock().run_script(&run.script, &options);
-        let result = match result {
+        let options = self.get_sequencer().complete_options(run);
+        let mut runner = self.get_sequencer().runner.lock();
+        let result = match runner.run_script(&run.script, &options) {
             Ok(result) => result,
-            Err(interruption) => {
-                return Ok(TurnResult::Interrupted(interruption, started_at.elapsed()));
-            }
+            Err(interruption) => return Ok(TurnResult::Interrupted(interruption, runner.cpu_time)),
         };
+        drop(runner);
         let decision = self.propose_loaded_result(result)?;
         if matches!(decision.outcome, Outcome::Committed { .. }) {
             let version = describe_snapshot(&self.head.snapshot).version;
@@ -199,7 +198,7 @@ impl Turn {
         let (sequencer, head) = (self.get_sequencer(), self.head.snapshot);
         let accepts_deltas = sequencer.shard.accepts_deltas(head.volume_id);
         let runner = sequencer.runner.lock();
-        let mut base_pages = runner.lock_pages();
+        let base_pages = runner.lock_pages();
         let mut change = PageChange { page_count, ..PageChange::default() };
         let is_small = pages.len() * head.page_size.as_usize() <= MAX_UNCOMPRESSED_BYTES;
         for (index, page) in pages {

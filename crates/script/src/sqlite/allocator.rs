@@ -33,7 +33,7 @@ mod native {
     use libsqlite3_sys::{SQLITE_CONFIG_GETMALLOC, SQLITE_CONFIG_MALLOC, sqlite3_mem_methods};
 
     use super::REMAINING_BYTES;
-    use crate::budget::{abandon_short_run, permits_block};
+    use crate::budget::abandon_short_run;
     use crate::sqlite::{ffi, stack::check_stack};
 
     /// Also the alignment that SQLite requires.
@@ -57,8 +57,7 @@ mod native {
     /// Counts a block's change of size against the allowance. Returns false if it exceeds a limit.
     fn charge_bytes(old_size: c_int, size: c_int) -> bool {
         let remaining = REMAINING_BYTES.get() - i64::from(size - old_size);
-        let is_allowed =
-            size <= old_size || (remaining >= 0 && check_stack() && permits_block(size as usize));
+        let is_allowed = size <= old_size || (remaining >= 0 && check_stack());
         if is_allowed {
             REMAINING_BYTES.set(remaining);
         } else {

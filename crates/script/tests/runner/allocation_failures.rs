@@ -24,11 +24,13 @@ const WRITE_SQL: &str = "INSERT INTO note VALUES (1, zeroblob(30000)) RETURNING 
     INSERT INTO site VALUES (1, 0, 1); DELETE FROM job; DROP TABLE tag";
 
 #[test]
-fn zeroblob_above_the_largest_block_abandons_a_short_run() {
+fn zeroblob_above_the_memory_limit_abandons_a_short_run() {
     let mut server = Volume::create_server("CREATE TABLE photo (content)");
-    let script = create_script("INSERT INTO photo VALUES (zeroblob(500000))");
-    let run = || server.run_script(&script, &RunMode::RecordChecked.into()).map(drop);
-    assert_eq!(attempt_short_run(Duration::MAX, 256 << 10, run), None);
+    let script = create_script("INSERT INTO photo VALUES (zeroblob(5000000))");
+    let sandbox = Some(Sandbox { max_memory_bytes: 1 << 20, ..Sandbox::default() });
+    let options = RunOptions { sandbox, ..RunMode::RecordChecked.into() };
+    let run = || server.run_script(&script, &options).map(drop);
+    assert_eq!(attempt_short_run(Duration::MAX, run), None);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use lazypage_client::{ErrorKind, MemoryStore, Value, WriteMode, WriteOptions, pa
 use lazypage_cluster::{ClusterOptions, Role};
 use lazypage_core::{
     Access, Outcome, PageSet,
-    wire::{Frame, Operation, Prefetch},
+    wire::{Exchange, Frame, Operation, Prefetch},
 };
 
 use super::{
@@ -19,12 +19,26 @@ use crate::{
     support::{JOBS_SQL, Volume, create_options, format_increment, start_cluster},
 };
 
-/// Returns the process ids of the workers of all nodes.
+/// Returns the process ids of the workers of all nodes, except for the inline ones.
 fn list_workers(volume: &Volume) -> Vec<i32> {
+    list_children(volume, "sql-worker\0")
+}
+
+fn send_signal(pid: i32, signal: i32) {
+    // SAFETY: the call takes only integers.
+    assert_eq!(unsafe { libc::kill(pid, signal) }, 0);
+}
+
+/// Returns the children of all nodes whose command line ends with `suffix`.
+fn list_children(volume: &Volume, suffix: &str) -> Vec<i32> {
     let nodes = volume.cluster.list_processes().into_iter().filter(|it| it.role == Role::Node);
     (nodes.flat_map(|node| std::fs::read_dir(format!("/proc/{}/task", node.pid.unwrap())).unwrap()))
         .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("children")).ok())
         .flat_map(|text| Vec::from_iter(text.split_whitespace().map(|pid| pid.parse().unwrap())))
+        .filter(|pid| {
+            std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|it| it.ends_with(suffix))
+        })
         .collect()
 }
 
@@ -66,7 +80,7 @@ fn results_do_not_depend_on_the_inline_limits() {
     let connection = Connection::open(&volume);
     let series = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300000)";
     let cases: [(String, Value); _] = [
-        ("length(printf('%.*c', 3000000, 'a'))".into(), 3_000_000.into()),
+        ("length(printf('%.*c', 8000000, 'a'))".into(), 8_000_000.into()),
         ("instr(printf('%.*cb', 9000, 'a'), printf('%.*cb', 999, 'a'))".into(), 8002.into()),
         ("SELECT highlight(search, 0, '[', ']') FROM search('two')".into(), "one [two]".into()),
         ("SELECT offsets(old) FROM old WHERE old MATCH 'two'".into(), "0 0 4 3".into()),
@@ -163,8 +177,7 @@ fn killed_worker_leaves_its_write_undecided() {
     let call =
         connection.start_call(create_write(&format!("{ENDLESS_SERIES} SELECT max(i) FROM n")));
     wait_until("a worker runs", || !list_workers(&volume).is_empty());
-    // SAFETY: the call takes only integers.
-    assert_eq!(unsafe { libc::kill(list_workers(&volume)[0], libc::SIGKILL) }, 0);
+    send_signal(list_workers(&volume)[0], libc::SIGKILL);
     assert_eq!(wait_for_outcome(call).unwrap_err().kind, ErrorKind::Unavailable);
 }
 
@@ -180,7 +193,7 @@ fn corrupt_page_leaves_a_write_undecided_until_it_is_repaired() {
         previous
     };
     let intact_page = replace_root_page(&[0xFF; 4096]);
-    let needs_worker = "SELECT length(randomblob(1000000))";
+    let needs_worker = "SELECT length(randomblob(8000000))";
     let writes = ["SELECT 1", needs_worker]
         .map(|sql| create_write(&format!("{sql}; {}", format_increment(1))));
     for write in &writes {
@@ -213,7 +226,7 @@ fn transaction_with_100_mb_of_parameters_commits_with_a_submit_token() {
 fn worker_leaves_half_of_the_processors_to_its_node() {
     let volume = create_isolated_volume();
     let outcome = Connection::open(&volume)
-        .decide_script("UPDATE job SET visits = length(printf('%.*c', 3000000, 'a')) WHERE id = 1");
+        .decide_script("UPDATE job SET visits = length(printf('%.*c', 8000000, 'a')) WHERE id = 1");
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
     let [worker_pid] = list_workers(&volume)[..] else { panic!("expected one worker") };
     let status = std::fs::read_to_string(format!("/proc/{worker_pid}/status")).unwrap();
@@ -222,4 +235,71 @@ fn worker_leaves_half_of_the_processors_to_its_node() {
         mask.chars().filter_map(|it| it.to_digit(16)).map(u32::count_ones).sum();
     let core_count = std::thread::available_parallelism().unwrap().get() as u32;
     assert_eq!(allowed_count, (core_count / 2).max(1));
+}
+
+#[test]
+fn short_script_commits_once_although_its_process_dies_or_hangs() {
+    let options = ClusterOptions { node_count: 1, ..ClusterOptions::for_tests() };
+    let volume = Volume::create_on(start_cluster(options), JOBS_SQL);
+    for signal in [libc::SIGSTOP, libc::SIGKILL] {
+        let mut pids = Vec::new();
+        wait_until("an inline worker runs", || {
+            pids = list_children(&volume, "inline\0");
+            !pids.is_empty()
+        });
+        pids.into_iter().for_each(|pid| send_signal(pid, signal));
+        let outcome = Connection::open(&volume).decide_script(&format_increment(1));
+        assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+    }
+    assert_eq!(volume.read_verified(SUM_VISITS), 2.into());
+}
+
+#[test]
+fn endless_scripts_do_not_hold_up_another_volume() {
+    let options = ClusterOptions { node_count: 1, ..ClusterOptions::for_tests() };
+    let slow_volume = Volume::create_on(start_cluster(options), JOBS_SQL);
+    let other_volumes = [(); 4].map(|()| Volume::create_on(slow_volume.cluster.clone(), JOBS_SQL));
+    // Together these take 200 s of CPU time, which is longer than any call below waits.
+    let endless = format!("{}; {ENDLESS_SERIES} SELECT count(*) FROM n", format_increment(1));
+    let connection = Connection::open(&slow_volume);
+    for volume in &other_volumes {
+        let _calls =
+            Vec::from_iter((0..100).map(|_| connection.start_call(create_write(&endless))));
+        wait_until("two workers run", || list_workers(&slow_volume).len() >= 2);
+        for sql in ["SELECT 1", "SELECT length(randomblob(8000000))"] {
+            let sql = format!("{sql}; {}", format_increment(1));
+            let outcome = Connection::open(volume).decide_script(&sql);
+            assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+        }
+    }
+}
+
+/// Returns the niceness of a thread of `pid` that has used 10 ticks of CPU time. See proc(5).
+fn find_busy_niceness(pid: i32) -> Option<i32> {
+    std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.find_map(|task| {
+        let text = std::fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
+        let get_field = |index| text.split(' ').nth(index)?.parse::<i32>().ok();
+        get_field(18).filter(|_| get_field(13) >= Some(10))
+    })
+}
+
+#[test]
+fn script_that_holds_the_turn_has_the_priority_of_its_node() {
+    let volume = create_isolated_volume();
+    let Operation::Exchange(exchange) =
+        create_write(&format!("{ENDLESS_SERIES} SELECT max(i) FROM n"))
+    else {
+        unreachable!("a write is in an exchange")
+    };
+    // With a ticket, an administrator's long script runs only in its turn.
+    let connection = Connection::open(&volume);
+    let _call =
+        connection.start_call(Operation::Exchange(Exchange { ticket: Some(1), ..exchange }));
+    let mut niceness = None;
+    wait_until("the script runs", || {
+        niceness = list_workers(&volume).into_iter().find_map(find_busy_niceness);
+        niceness.is_some()
+    });
+    // SAFETY: the call takes only integers.
+    assert_eq!(niceness, Some(unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }));
 }

@@ -1,0 +1,95 @@
+//! The inside of an inline worker: runs short scripts, and keeps their connections.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use lazypage_core::{
+    ErrorKind, PageSize, Result, bail,
+    script::{Script, Statement},
+};
+use lazypage_script::{
+    Connection, ConnectionPool, MemorySource, PooledConnection, RunMode, attempt_short_run,
+    read_thread_cpu_time,
+};
+use parking_lot::Mutex;
+
+use super::{
+    ScriptResult,
+    heap_limit::limit_heap,
+    inline::MAX_CPU_TIME,
+    inline_pool::IDLE_CONNECTION_COUNT,
+    protocol::{InlineJob, NodeMessage, WorkerEvent},
+    remote_source::{Channel, RemoteSource},
+    worker_process::{convert_execution, replace_cpu_timer, run_on_connection},
+};
+
+/// The process aborts if one script makes its heap grow by more.
+const FATAL_HEAP_BYTES: usize = 32 << 20;
+
+/// By [`InlineJob::connection_id`]. A dropped one returns to its pool.
+type KeptConnections<'a> = BTreeMap<u64, PooledConnection<'a, RemoteSource>>;
+
+/// Runs the jobs of `channel` until its node has gone.
+pub fn serve_inline_jobs(channel: &Arc<Mutex<Channel>>) -> Result<std::convert::Infallible> {
+    load_code()?;
+    let pool = ConnectionPool::with_capacity(IDLE_CONNECTION_COUNT);
+    let mut kept_connections = KeptConnections::new();
+    loop {
+        let NodeMessage::RunInline(job) = channel.lock().receive_message()? else {
+            bail!(Internal, "the node sent a message out of turn")
+        };
+        let initial_time = read_thread_cpu_time().unwrap_or_default();
+        replace_cpu_timer(job.job.max_cpu_time);
+        let result = limit_heap(FATAL_HEAP_BYTES, || {
+            run_inline_job(*job, channel, &pool, &mut kept_connections)
+        });
+        replace_cpu_timer(Default::default());
+        let cpu_time = read_thread_cpu_time().unwrap_or_default().saturating_sub(initial_time);
+        channel.lock().send_event(WorkerEvent::FinishedInline { result, cpu_time })?;
+    }
+}
+
+/// Runs a script, so that the page faults of a new process do not count against its first job.
+fn load_code() -> Result<()> {
+    let sql = ["CREATE TABLE t (a UNIQUE)", "INSERT INTO t VALUES (1)", "SELECT max(a) FROM t"];
+    let script = Script { statements: sql.map(Statement::new).into(), ..Script::default() };
+    Connection::open(MemorySource::new(PageSize::default(), &[]), &Default::default())?
+        .run_script(&script, &RunMode::RecordChecked.into())
+        .map(drop)
+}
+
+/// Returns `None` if the script has reached an inline limit.
+fn run_inline_job<'a>(
+    job: InlineJob<'_>,
+    channel: &Arc<Mutex<Channel>>,
+    pool: &'a ConnectionPool<RemoteSource>,
+    kept_connections: &mut KeptConnections<'a>,
+) -> Option<Result<ScriptResult>> {
+    let InlineJob { job, initial_pages, previous_id, confirmed_version, kept_ids, connection_id } =
+        job;
+    let mut connection = previous_id.and_then(|id| kept_connections.remove(&id));
+    kept_connections.retain(|id, _| kept_ids.contains(id));
+    let source = RemoteSource::new(channel.clone(), &job, initial_pages);
+    let result = attempt_short_run(MAX_CPU_TIME, || {
+        let connection = match &mut connection {
+            Some(connection) => {
+                *connection.get_source_mut() = source;
+                confirmed_version.inspect(|version| connection.confirm_changes(*version));
+                connection
+            }
+            empty => empty.insert(pool.acquire_connection(job.volume_id, source)?),
+        };
+        run_on_connection(connection, &job)
+    });
+    let Some(result) =
+        result.filter(|it| !it.as_ref().is_err_and(|error| error.kind == ErrorKind::LimitExceeded))
+    else {
+        connection.iter_mut().for_each(PooledConnection::prevent_reuse);
+        return None;
+    };
+    if let Some(mut connection) = connection {
+        connection.get_source_mut().drop_pages();
+        kept_connections.insert(connection_id, connection);
+    }
+    let mut unsent = None;
+    Some(convert_execution(result, &mut unsent)).filter(|_| unsent.is_none())
+}

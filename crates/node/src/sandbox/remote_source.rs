@@ -1,0 +1,123 @@
+//! A worker's socket, and the page source that reads through it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{BufReader, Write},
+    os::unix::net::UnixStream,
+    sync::Arc,
+    time::Duration,
+};
+
+use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail};
+use lazypage_script::{PageSource, SourceSnapshot};
+use parking_lot::Mutex;
+
+use super::{
+    protocol::{
+        Job, NodeMessage, SOCKET_BUFFER_BYTES, WorkerEvent, WorkerMessage, decode_message,
+        encode_message, read_body,
+    },
+    worker_process::replace_cpu_timer,
+};
+
+/// Two, so that a read of an interior page does not drop the leaves that were read ahead.
+const KEPT_BATCH_COUNT: usize = 2;
+
+/// The worker's end of the socket.
+pub struct Channel {
+    socket: BufReader<UnixStream>,
+    /// For the next message.
+    read_indexes: Vec<PageIndex>,
+}
+
+impl Channel {
+    pub fn new(socket: UnixStream) -> Self {
+        Self {
+            socket: BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket),
+            read_indexes: Vec::new(),
+        }
+    }
+
+    pub fn send_event(&mut self, event: WorkerEvent) -> Result<()> {
+        let read_indexes = std::mem::take(&mut self.read_indexes);
+        let message = encode_message(&WorkerMessage { read_indexes, event })?;
+        Ok(self.socket.get_mut().write_all(&message)?)
+    }
+
+    pub fn receive_message(&mut self) -> Result<NodeMessage<'static>> {
+        decode_message(&read_body(&mut self.socket, usize::MAX)?)
+    }
+}
+
+pub struct RemoteSource {
+    channel: Arc<Mutex<Channel>>,
+    page_size: PageSize,
+    snapshot: SourceSnapshot,
+    /// The pages that came with the job.
+    initial_pages: BTreeMap<PageIndex, CompressedPage>,
+    /// The latest replies of the node: the first index, and consecutive pages.
+    batches: VecDeque<(PageIndex, Vec<CompressedPage>)>,
+    read_pages: PageSet,
+    cpu_time_per_page: Duration,
+}
+
+impl RemoteSource {
+    pub fn new(
+        channel: Arc<Mutex<Channel>>,
+        job: &Job<'_>,
+        initial_pages: Vec<(PageIndex, CompressedPage)>,
+    ) -> Self {
+        Self {
+            channel,
+            page_size: job.page_size,
+            snapshot: SourceSnapshot { page_count: job.page_count, version: job.version },
+            initial_pages: initial_pages.into_iter().collect(),
+            batches: VecDeque::new(),
+            read_pages: PageSet::default(),
+            cpu_time_per_page: job.cpu_time_per_page,
+        }
+    }
+
+    /// Frees the received pages.
+    pub fn drop_pages(&mut self) {
+        (self.initial_pages, self.batches) = Default::default();
+    }
+
+    fn find_page(&self, index: PageIndex) -> Option<&CompressedPage> {
+        self.batches
+            .iter()
+            .find_map(|(first, pages)| pages.get(index.checked_sub(*first)? as usize))
+            .or_else(|| self.initial_pages.get(&index))
+    }
+}
+
+impl PageSource for RemoteSource {
+    fn get_page_size(&self) -> PageSize {
+        self.page_size
+    }
+
+    fn begin_read(&mut self) -> Result<SourceSnapshot> {
+        Ok(self.snapshot)
+    }
+
+    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        let mut channel = self.channel.lock();
+        channel.read_indexes.extend(self.read_pages.insert(index).then_some(index));
+        if let Some(found) = self.find_page(index) {
+            return found.decompress_into(page);
+        }
+        let extension = self.cpu_time_per_page * channel.read_indexes.len() as u32;
+        if !extension.is_zero() {
+            replace_cpu_timer(replace_cpu_timer(Duration::ZERO) + extension);
+        }
+        channel.send_event(WorkerEvent::PageMiss(index))?;
+        let pages = match channel.receive_message()? {
+            NodeMessage::Pages(pages) if !pages.is_empty() => pages,
+            _ => bail!(NotResident, "the node did not send page {index}"),
+        };
+        pages[0].decompress_into(page)?;
+        self.batches.truncate(KEPT_BATCH_COUNT - 1);
+        self.batches.push_front((index, pages));
+        Ok(())
+    }
+}
