@@ -24,8 +24,12 @@ is still compared by value. The cost is two bytes for each table of a commit, an
 `runner/equal_child_of_replaced_parent_is_changed`, `runner/equal_row_with_reassigned_rowid`,
 `reassigned_rowid_conflicts_although_its_row_is_equal`.
 
+A model tester of this fix found that a conflict omitted the assignments, so a resolution took the row for the same
+(`runner/resolution_changes_reassigned_row`), and that a second reuse erased its whole range
+(`runner/second_reuse_erases_reassignments`). Both are fixed.
+
 **Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
 the pages of a commit that left it alone (`known/k13_equal_row_after_vacuum`). Refusing every possible reuse would refuse
 each queued UPDATE after any extension commit. Only values decide, too, where the server cannot tell whether the device
 saw the assignment: in a sequential table, and for a write queued behind its device's own `strict` write. The history
-keeps the last 16 reassignments of a table, and the first consecutive range of each commit.
+keeps the last 128 reassignments of a table, and the first consecutive range of each commit.

@@ -178,7 +178,8 @@ impl<S: PageSource + 'static> Connection<S> {
             if let Some(conflict) =
                 error.conflict.as_mut().filter(|_| options.mode == RunMode::Verify)
             {
-                conflict.reused_rowids = options.reused_rowids.abbreviate();
+                conflict.reused_rowids =
+                    options.reused_rowids.select_for_check(script.reuse_check).abbreviate();
                 conflict.reused_rowids.schema_cookie =
                     self.get_database().get_stored_schema_cookie();
             }

@@ -212,15 +212,10 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
         // One column can reference several tables.
         let candidates = expected_parents.iter().filter(|parent| parent.reference.0 == tag);
         let expected = candidates.max_by_key(|parent| parent.table == table.name);
-        // The foreign key was added after the recording, so no values can rule a reuse out.
+        // The foreign key is newer than the recording, or release 0.2.0 omitted it.
         if expected.is_none() && is_listed_completely {
             let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
-            // Release 0.2.0 also omitted some foreign keys that existed.
-            let may_be_reused = |rowid: &i64| match step.uses_version2_rules() {
-                true => reused_rowids.is_listed(&table.name, *rowid),
-                false => reused_rowids.contains_ordinary_row(&table.name, *rowid),
-            };
-            if rowids.iter().any(may_be_reused) {
+            if rowids.iter().any(|rowid| reused_rowids.contains_ordinary_row(&table.name, *rowid)) {
                 return Ok(Err(create_conflict(table, None)));
             }
             continue;

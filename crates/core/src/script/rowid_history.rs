@@ -42,6 +42,12 @@ impl Bounds {
         (self.0..=self.1).contains(&rowid)
     }
 
+    /// Iterates over the parts below and above `other`.
+    fn subtract(self, other: Self) -> impl Iterator<Item = Self> {
+        let below = (self.0 < other.0).then(|| Self(self.0, self.1.min(other.0 - 1)));
+        below.into_iter().chain((other.1 < self.1).then(|| Self(self.0.max(other.1 + 1), self.1)))
+    }
+
     fn intersect(self, other: Self) -> Option<Self> {
         Some(Self(self.0.max(other.0), self.1.min(other.1))).filter(|it| it.0 <= it.1)
     }
@@ -166,7 +172,7 @@ struct TableHistory {
     deleted: Bounds,
     /// Inserts within `deleted`, each with the LSN of its commit, ascending.
     reuses: Vec<(Lsn, Bounds)>,
-    /// Likewise for the latest assignments, until another insert takes one of their rowids.
+    /// Likewise for the latest assignments, without the rowids that a later insert has taken.
     #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(Lsn, Bounds)>,
 }
@@ -235,7 +241,9 @@ impl RowidHistory {
             for reused in
                 inserted.into_iter().chain(repeated).filter_map(|it| it.intersect(deleted))
             {
-                history.assignments.retain(|(_, assigned)| assigned.intersect(reused).is_none());
+                let remainders = (history.assignments.iter())
+                    .flat_map(|(lsn, range)| range.subtract(reused).map(|it| (*lsn, it)));
+                history.assignments = remainders.take(MAX_REUSE_COUNT).collect();
                 history.reuses.push((lsn, reused));
                 if history.reuses.len() > MAX_REUSE_COUNT {
                     let (_, oldest) = history.reuses.remove(0);
@@ -306,7 +314,7 @@ pub struct ReusedRowids {
     /// In a conflict: the stored schema cookie of the snapshot on which the write was refused.
     #[serde(with = "crate::version2::added_field")]
     pub schema_cookie: Option<u32>,
-    /// Some of the reuses that are certain. A conflict omits them.
+    /// Some of the reuses that are certain.
     #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(TableHash, Bounds)>,
     /// The replaced tables, if only removed tables make the history incomplete. A conflict omits them.
@@ -355,8 +363,8 @@ impl ReusedRowids {
     pub fn select_for_check(&self, check: ReuseCheck) -> Self {
         match check {
             ReuseCheck::Always => Self::default(),
-            ReuseCheck::SinceBase => self.clone(),
-            _ => Self { assignments: Vec::new(), ..self.clone() },
+            ReuseCheck::AfterOwnAssignments => Self { assignments: Vec::new(), ..self.clone() },
+            _ => self.clone(),
         }
     }
 
@@ -374,7 +382,8 @@ impl ReusedRowids {
                 table == first_table
             });
         }
-        Self { reuses, assignments: Vec::new(), replaced_tables: None, ..*self }
+        let assignments = self.assignments.iter().take(MAX_TABLE_COUNT).copied().collect();
+        Self { reuses, assignments, replaced_tables: None, ..*self }
     }
 }
 

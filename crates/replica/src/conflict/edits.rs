@@ -243,7 +243,7 @@ pub(super) fn read_edited_rows(
         let has_base_values = values.as_ref().is_some_and(|values| {
             row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
         });
-        let is_same_row = rowid.is_some()
+        let is_same_row = rowid.is_some_and(|rowid| !reuses.is_reassigned(&row.table, rowid))
             && !was_unproven
             && has_base_values
             && has_unassigned_values(scratch, &images, row)?;

@@ -24,12 +24,15 @@ pub(super) struct Reuses<'a> {
     /// Each with the LSN after which it starts.
     reports: Vec<(Option<Lsn>, &'a ReusedRowids)>,
     has_refusal_without_report: bool,
+    /// Of the write that was added last.
+    reuse_base: Option<Lsn>,
 }
 
 impl<'a> Reuses<'a> {
     pub fn add_write(&mut self, write: &'a FailedWrite) {
         let cause = write.error.as_ref().map(|error| error.conflict.as_deref());
         self.has_refusal_without_report |= cause.is_some_and(|cause| cause.is_none());
+        self.reuse_base = write.reuse_base;
         let report = cause.flatten().map(|cause| (write.reuse_base, &cause.reused_rowids));
         self.reports.extend(report.filter(|report| self.reports.last() != Some(report)));
     }
@@ -45,6 +48,12 @@ impl<'a> Reuses<'a> {
 
     pub fn is_listed(&self, table: &str, rowid: i64) -> bool {
         self.reports.iter().any(|(_, reused)| reused.is_listed(table, rowid))
+    }
+
+    /// Returns whether the row `rowid` that the last write saw is certainly gone.
+    pub fn is_reassigned(&self, table: &str, rowid: i64) -> bool {
+        let mut later_reports = self.reports.iter().filter(|(base, _)| *base >= self.reuse_base);
+        later_reports.any(|(_, reused)| reused.is_reassigned(table, rowid))
     }
 
     fn contains(&self, table: &str, rowid: i64) -> bool {
@@ -135,7 +144,11 @@ impl ParentComparison<'_> {
                     .iter()
                     .find(|it| (it.reference, &it.table) == (parent.reference, &parent.table));
                 let digests = [old, Some(&*parent)].map(|it| Some(it?.rows.as_ref()?.digest));
-                if digests[0].is_some() && digests[0] == digests[1] {
+                let is_reassigned = |rowid| self.reuses.is_reassigned(&parent.table, rowid);
+                if digests[0].is_some()
+                    && digests[0] == digests[1]
+                    && !iterate_parent_rows(parent).any(|(rowid, _)| is_reassigned(rowid))
+                {
                     continue;
                 }
                 let sample = parent.rows.as_ref().and_then(|rows| rows.sample.as_ref());
@@ -159,8 +172,8 @@ impl ParentComparison<'_> {
                     let is_suspect = self.reuses.contains(&parent.table, rowid);
                     let is_listed = (is_suspect && (old_values.is_some() || is_refused))
                         || self.reuses.is_listed(&parent.table, rowid);
-                    differences
-                        .extend((!row.columns.is_empty()).then_some((row, is_suspect, is_listed)));
+                    let is_different = !row.columns.is_empty() || is_reassigned(rowid);
+                    differences.extend(is_different.then_some((row, is_suspect, is_listed)));
                 }
                 for (row, is_suspect, is_listed) in differences {
                     if !is_listed
