@@ -1,6 +1,6 @@
 # K9: a retry is told committed for another copy's force
 
-Status: open
+Status: fixed
 
 ## Found by
 A model tester of the known issues.
@@ -11,10 +11,15 @@ A copy's retry is told "committed" for another copy's force.
 ## Cause
 A force kept the digest of the write.
 
-## Failed attempt
-A force got its own digest, so that the other copy's retry became `Unknown`. The stress test then failed 7 of 24 runs, and in
-two a write was applied twice, probably because that copy retried its `Unknown` write under a new id. That is worse than this
-bug, so the change was undone.
+## Fix
+The outcome says whether its run had no expectations and no read token. A retry that has either then becomes `Unknown`.
+
+## Cost
+One byte in each outcome. The retry is `Unknown` even if the force stored the same values.
+
+## Attempts that failed
+A force got its own digest. In the stress test a write was then applied twice, because forcing an `Unknown` write gave it a new id.
+That second fault was independent of the digest (K98).
 
 ## Tests
 In `testing/cases/`: `known/k09_retry_reported_as_other_copys_force`.

@@ -12,10 +12,11 @@ A restored replica commits a resolved write with a supplied id twice.
 A supplied id that had committed with another digest counted as refused, and so could be retried.
 
 ## Fix
-The entry becomes `Unknown`, unless its own call is still waiting.
+The entry becomes `Unknown`, unless its own call is still waiting. Forcing it keeps its id. At first that derived a new one, which
+applied the write twice.
 
 ## Cost
 None.
 
 ## Tests
-In `testing/cases/`: `device/restored_replica_commits_resolved_write_twice`.
+In `testing/cases/`: `device/restored_replica_commits_resolved_write_twice`, `device/force_after_other_resolution_applies_twice`.

@@ -35,7 +35,8 @@ impl OutboxEntry {
 
 impl ReplicaState {
     /// Returns the reference under which the failed entry `id` is sent again. With `is_forced`,
-    /// the application accepts that a write whose outcome is unknown is applied twice.
+    /// the application accepts that a write whose outcome is unknown is applied twice. An id that
+    /// is known to be applied is always kept.
     pub(crate) fn derive_retry_reference(
         &self,
         id: TransactionId,
@@ -44,9 +45,8 @@ impl ReplicaState {
         let entry = self.get_entry(id)?;
         let mut reference = entry.reference;
         let is_too_old = entry.get_error().is_some_and(|it| it.kind == ErrorKind::OutcomeUnknown);
-        let is_taken = matches!(&entry.state, EntryState::Unknown(it) if it.kind == ErrorKind::TransactionIdReused);
         if matches!(entry.state, EntryState::Refused { is_recorded: true, .. })
-            || ((is_too_old || is_taken) && is_forced)
+            || (is_too_old && is_forced)
         {
             reference.id = derive_retry_id(id);
         }

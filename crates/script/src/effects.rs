@@ -95,6 +95,7 @@ pub struct EffectTracker {
     /// Set by CREATE TABLE AS, whose rows no hook reports.
     has_unreported_rows: bool,
     is_recording: bool,
+    is_unconditional: bool,
     /// By root page: the last rowid that SQLite's own rule has chosen.
     native_rowids: BTreeMap<u32, i64>,
     shown_rows: Vec<ShownRow>,
@@ -132,6 +133,10 @@ impl EffectTracker {
             script.get_shown_inserts().iter().filter(|_| options.mode != RunMode::RecordChecked);
         (options.mode != RunMode::Plain).then(|| Self {
             is_recording: options.mode.is_recording(),
+            is_unconditional: options.mode == RunMode::Verify
+                && !options.skip_row_guards
+                && script.based_on.is_none()
+                && script.statements.iter().all(|statement| statement.expect.is_none()),
             shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),
             ..Self::default()
         })
@@ -317,7 +322,11 @@ impl EffectTracker {
             state.effects.insert_hashes.dedup();
             tables.push(TableEffects { table, ..state.effects });
         }
-        let effects = RunEffects { tables, highest_surplus_rowid: self.highest_surplus_rowid };
+        let effects = RunEffects {
+            tables,
+            highest_surplus_rowid: self.highest_surplus_rowid,
+            is_unconditional: self.is_unconditional,
+        };
         TrackedEffects {
             effects: (!self.has_unreported_rows).then(|| Box::new(effects)),
             shown_rows: self.shown_rows,

@@ -27,6 +27,8 @@ pub struct RunEffects {
     pub tables: Vec<TableEffects>,
     /// The highest rowid that it took from the surplus lane, or 0.
     pub highest_surplus_rowid: i64,
+    /// Whether it had neither expectations nor a read token, like a forced write.
+    pub is_unconditional: bool,
 }
 
 /// The changes of one run in one table.
