@@ -1,6 +1,6 @@
 # K152: a strict retry never ends on a slow link
 
-Status: open
+Status: fixed
 
 ## Found by
 A model tester of system assumptions and the Rust API.
@@ -12,7 +12,11 @@ A `strict` write with `retry` never returns on a slow link.
 The reservation ends before the upload does, and is not renewed.
 
 ## Fix
-Not attempted.
+After three stale attempts that each outlasted a reservation, an `admin` write runs under a renewed one. Any other runs on the
+server's head, like a `checked` write with `retry`, because a longer reservation would let one device stall the volume (R8).
+
+## Cost
+Such a write gets reserved rowids and the sandbox's limits, and fails if it needs a function of the application.
 
 ## Tests
-In `testing/cases/`: `system/strict_retry_never_ends_on_slow_link`.
+In `testing/cases/`: `system/strict_retry_never_ends_on_slow_link`, `system/strict_retry_without_renewable_reservation`.

@@ -1,13 +1,16 @@
 //! The calls that write one script, and their retries.
 
 use lazypage_core::{
-    Error, ErrorKind, Result,
+    Access, Error, ErrorKind, Result,
     script::{ConflictKind, Script, Value},
 };
 use lazypage_replica::{WriteMode, derive_retry_id};
 
 use super::{attempt::Attempt, parse_script, read::list_prefetch_scripts};
 use crate::{PendingWrite, Replica, WriteOptions, WriteResult, WriteStatus};
+
+/// The stale attempts of a strict retry that may each outlast a reservation.
+const MAX_SLOW_ATTEMPT_COUNT: u32 = 3;
 
 /// Returns whether `error` says that a recorded expectation does not hold.
 fn is_expectation_failure(error: &Error) -> bool {
@@ -99,8 +102,9 @@ impl Replica {
             .engine
             .reserve_if_contended(list_prefetch_scripts(Some(script)).pop().unwrap_or_default())?;
         attempt.ticket = Some(self.engine.create_retry_ticket());
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut slow_attempt_count) = (1, 0);
         loop {
+            let start_time = self.engine.get_time();
             let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
                     self.sync_before_write(&[])?;
@@ -112,7 +116,16 @@ impl Replica {
             match pending.wait_and_remove_if_refused() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
                     attempt_count += 1;
+                    let duration = self.engine.get_time() - start_time;
                     self.engine.wait_for_grant()?;
+                    // One that is refused quickly has lost its reservation with the leader.
+                    slow_attempt_count +=
+                        u32::from(duration > self.engine.lock().get_granted_duration());
+                    if slow_attempt_count == MAX_SLOW_ATTEMPT_COUNT {
+                        self.engine.retire_ticket(true);
+                        let result = self.run_slow_write(script, attempt)?;
+                        return Ok(WriteResult { attempt_count, ..result });
+                    }
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
@@ -122,6 +135,23 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Commits a strict write that takes longer than a reservation lasts: under a renewed reservation if
+    /// the token permits that, and otherwise on the server's head. The caller holds the writer guard.
+    fn run_slow_write(&self, script: &Script, mut attempt: Attempt) -> Result<WriteResult> {
+        if self.engine.client.get_access() == Some(Access::Admin) {
+            let result = self.engine.run_reserved(|ticket| {
+                attempt.ticket = Some(ticket);
+                self.run_attempt(script, &attempt)?.wait_and_remove_if_refused()
+            });
+            if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleSnapshot) {
+                return result;
+            }
+        }
+        (attempt.mode, attempt.allows_no_change, attempt.ticket) = (WriteMode::Script, true, None);
+        self.engine.lock().request_sync_with_write();
+        self.run_attempt(script, &attempt)?.wait_and_remove_if_refused()
     }
 
     /// Runs a checked write on the server's head, where it cannot lose.
