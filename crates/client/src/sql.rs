@@ -2,6 +2,7 @@
 
 mod attempt;
 mod numbers;
+mod overtaking;
 mod pins;
 mod portability;
 mod pragma;

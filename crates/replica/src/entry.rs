@@ -218,6 +218,11 @@ impl OutboxEntry {
         self.state == EntryState::Queued
     }
 
+    /// Returns whether it is a queued background write that the server runs.
+    pub fn is_background_script(&self) -> bool {
+        self.is_queued() && self.is_background && self.pages.is_none()
+    }
+
     /// Returns whether reads should see it, because it is queued or applied.
     pub fn is_live(&self) -> bool {
         self.is_queued() || self.get_applied_lsn().is_some()

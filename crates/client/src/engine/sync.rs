@@ -41,6 +41,29 @@ impl Engine {
         }
     }
 
+    /// Moves to the head. If only background writes are left by then, does not wait for their upload.
+    pub fn sync_ahead_of_uploads(&self, retry: &mut Retry) -> Result<()> {
+        let mut shared = self.lock();
+        if !shared.state.iterate_undecided_entries().any(|entry| entry.is_background) {
+            drop(shared);
+            return self.sync(&[], None, retry).map(drop);
+        }
+        let (id, sync_count) =
+            (shared.request_sync(Vec::new(), None), shared.get_finished_sync_count());
+        drop(shared);
+        let result = self.upload_until(retry, Some(id), |shared| {
+            let has_moved = shared.get_finished_sync_count() > sync_count
+                && shared.state.iterate_live_entries().all(|it| it.is_queued() && it.is_background);
+            has_moved
+                .then_some(Ok(()))
+                .or_else(|| Some(shared.get_sync_result(id)?.clone().map(drop)))
+        });
+        self.lock().remove_sync_request(id);
+        result?.or_else(|error| {
+            retry.recover_from(self, error).and_then(|()| self.sync(&[], None, retry)).map(drop)
+        })
+    }
+
     /// Fails if a sync has left a write up to `last_sequence` without an outcome. The replica moves
     /// without a write that the servers keep leaving undecided.
     pub fn check_writes_are_decided(&self, last_sequence: u64) -> Result<()> {
@@ -96,7 +119,8 @@ impl Engine {
     /// Syncs if the network answers soon. Returns whether it did.
     pub fn try_sync_briefly(&self) -> bool {
         let mut retry = Retry::with_timeout(self, REFRESH_TIMEOUT.min(self.client.timeout));
-        let is_synced = !self.lock().is_unreachable && self.sync(&[], None, &mut retry).is_ok();
+        let is_synced =
+            !self.lock().is_unreachable && self.sync_ahead_of_uploads(&mut retry).is_ok();
         self.lock().is_unreachable = !is_synced;
         is_synced
     }

@@ -31,6 +31,8 @@ pub(super) struct Attempt<'a> {
     pub ticket: Option<Ticket>,
     /// Lifts the guard of `script` mode against an UPDATE or DELETE of no row.
     pub allows_no_change: bool,
+    /// Lets a `strict` write be built without the background writes that it commutes with.
+    pub may_overtake: bool,
     pub start_statistics: Statistics,
     /// The view and script of a local run that assumed a constraint to hold.
     unchecked_run: Cell<Option<(View, Arc<Script>)>>,
@@ -48,6 +50,7 @@ impl<'a> Attempt<'a> {
             reference: replica.engine.create_reference(options),
             ticket: None,
             allows_no_change: false,
+            may_overtake: false,
             start_statistics: replica.engine.get_statistics(),
             unchecked_run: Cell::default(),
         }
@@ -205,6 +208,13 @@ impl Replica {
             return Ok(needs_run
                 .then(|| self.engine.open_view().and_then(run_script).ok())
                 .flatten());
+        }
+        if attempt.may_overtake
+            && let Some(view) = self.open_overtaking_view(script)?
+        {
+            let mut session = self.open_write_session(view, attempt, true)?;
+            let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
+            return Ok(Some((session, execution)));
         }
         self.prepare_snapshot(Some(script), attempt)?;
         // The server can record a checked write in the exchange that commits it, which saves the

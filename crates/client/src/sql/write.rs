@@ -43,6 +43,11 @@ impl Replica {
             _ if options.reserve => self.run_reserved_write(script, options),
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
             WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
+            WriteMode::Strict
+                if !options.requires_earlier_writes && self.count_background_scripts() > 0 =>
+            {
+                self.run_overtaking_write(script, attempt)
+            }
             _ => (self.start_write(script, &attempt)?.wait_as_latest_attempt())
                 .map_err(|error| self.explain_constraint_conflict(error, &attempt)),
         }

@@ -75,7 +75,14 @@ impl ReplicaState {
         let used_keys;
         (entry.footprint, used_keys) = footprint.unwrap_or_default();
         entry.footprint.is_unbounded |= entry.pages.is_some() && !entry.is_recorded;
-        entry.footprint.requires_all |= entry.requires_earlier_writes || entry.pages.is_some();
+        // Pages are never built on a script, so they overtake it.
+        let is_overtaking = entry.is_recorded
+            && self
+                .iterate_undecided_entries()
+                .next()
+                .is_some_and(OutboxEntry::is_background_script);
+        entry.footprint.requires_all |=
+            entry.requires_earlier_writes || (entry.pages.is_some() && !is_overtaking);
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
         if let Some(script) = script {
             entry.footprint.add_unkeyed_writes(script, &entry.token_keys);

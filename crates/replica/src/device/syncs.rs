@@ -71,6 +71,7 @@ pub(super) struct RunningSync {
 pub(super) struct Syncs {
     requests: BTreeMap<SyncId, Request>,
     last_id: SyncId,
+    finished_count: u64,
     /// The syncs whose reply is complete, oldest first.
     received: Vec<RunningSync>,
     /// The sync whose pinned queries the driver is running.
@@ -165,6 +166,11 @@ impl Device {
         self.syncs.requests.get(&id)?.result.as_ref()
     }
 
+    /// Returns the number of syncs that have succeeded, including those sent ahead of an upload.
+    pub fn get_finished_sync_count(&self) -> u64 {
+        self.syncs.finished_count
+    }
+
     /// Forgets the request `id`. A reply that is on its way still moves the replica.
     pub fn remove_sync_request(&mut self, id: SyncId) {
         self.syncs.requests.remove(&id);
@@ -225,6 +231,7 @@ impl Device {
             let (are_pins_traced, rows) = (sync.attempt.are_pins_traced, sync.attempt.rows.take());
             let served = sync.attempt.get_snapshot();
             let result = self.state.finish_sync(sync.attempt);
+            self.syncs.finished_count += u64::from(result.is_ok());
             // Another sync may have moved the replica further.
             let rows = rows.filter(|_| result.as_ref().ok() == served.as_ref());
             if result.is_ok() && sync.ticket_number.is_some() {
