@@ -17,7 +17,8 @@ substitute ids. A replay with shiftable rowids is unreadable, and a random value
 `NotResident`. A queued write that names a row which did not commit is blocked.
 
 A row of a SELECT is identified by its key and by the keys of its source rows, which the preupdate hook takes from the cursors of the
-enclosing loops. Its names are its rowid and, if the script uses random values, its unique and random-looking values. After the outcome,
+enclosing loops and lookups, and from the rows whose triggers are running. Its names are its rowid and, if the script uses random numbers,
+its unique values and those that contain a part of such a number. After the outcome,
 the first write that contains a name whose row did not commit is refused. A source row that is deleted and inserted again with its
 key leaves the same database as an UPDATE, so it counts as the same row.
 
@@ -28,10 +29,12 @@ SELECT, they have no source keys. An edited row then counts as another one, and 
 ## Attempts that failed
 Identifying a row by all its values replaced rowids after an unrelated edit of the source, as a model checker found. Equal counts
 without a moved row now keep their ids. That second fix could not tell an edited row
-from a replaced one, and guarded only random primary keys.
+from a replaced one, and guarded only random primary keys. A model checker found three faults in the third fix: it took cubic time for a long
+VALUES subquery, took a copied UUID for a random one, and missed the sources of triggers, lookups and recursive queries.
 
 ## Tests
 In `testing/cases/`: `siblings/checked_write_commits_other_rowids_than_shown`,
 `device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
 `siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,
-`writes/shown_row_is_identified_by_its_source`, `writes/shown_key_commits_on_another_row`.
+`writes/insert_from_values_subquery_takes_cubic_time`, `writes/copied_uuid_blocks_unrelated_write`,
+`writes/shown_row_lacks_source_outside_plain_loop`, `writes/shown_row_is_identified_by_its_source`, `writes/shown_key_commits_on_another_row`.

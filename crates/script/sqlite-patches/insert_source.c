@@ -28,6 +28,8 @@ static void lazypageHashCursor(LazypageInsertSource *source, VdbeCursor *cursor)
     source->lacks_keys = 1;
   } else if (cursor->nullRow) {
     lazypageHashInteger(source, 0, 1);
+  } else if (cursor->isTable && cursor->uc.pCursor->eState == CURSOR_REQUIRESEEK) {
+    lazypageHashInteger(source, (u64)cursor->uc.pCursor->nKey, 8);
   } else if (!sqlite3BtreeCursorIsValidNN(cursor->uc.pCursor)) {
     source->lacks_keys = 1;
   } else if (cursor->isTable) {
@@ -39,40 +41,63 @@ static void lazypageHashCursor(LazypageInsertSource *source, VdbeCursor *cursor)
   }
 }
 
-/* Adds the loops of the running program whose body contains `address`. */
-static void lazypageHashLoops(LazypageInsertSource *source, Vdbe *vdbe, int address) {
-  const Op *op = &vdbe->aOp[address + 1];
-  /* A subroutine outputs the rows of a GROUP BY, a window or a merge. */
-  if (op[-1].opcode == OP_Yield && op[op->opcode == OP_DecrJumpZero].opcode == OP_Return) {
-    source->is_from_loop = source->lacks_keys = 1;
-  }
-  for (; op < vdbe->aOp + vdbe->nOp; op++) {
-    int is_loop_end = op->opcode == OP_Next || op->opcode == OP_Prev ||
-                      op->opcode == OP_SorterNext || op->opcode == OP_VNext;
-    if (is_loop_end && op->p2 <= address) lazypageHashCursor(source, vdbe->apCsr[op->p1]);
-  }
+static int lazypageIsLoopEnd(const Op *op) {
+  return op->opcode == OP_Next || op->opcode == OP_Prev || op->opcode == OP_SorterNext ||
+         op->opcode == OP_VNext;
 }
 
-/* Adds the loops around the OP_Yield at which a coroutine is suspended, or around all of them. */
+/*
+** Adds the loops and lookups around the OP_Yield at which the coroutine `start` is suspended. If it
+** `has_ended`, adds those around any of them: its loops then have no current row.
+*/
 static void lazypageHashCoroutine(LazypageInsertSource *source, Vdbe *vdbe, const Op *start,
                                   int has_ended) {
   const Mem *state = &vdbe->aMem[start->p1];
-  int address;
+  int address, yield_address = 0;
   for (address = start->p3; address < start->p2; address++) {
     const Op *op = &vdbe->aOp[address];
+    int is_keyless_loop = 0;
     if (op->opcode == OP_Yield && op->p1 == start->p1 &&
         (has_ended || ((state->flags & MEM_Int) && state->u.i == address))) {
-      lazypageHashLoops(source, vdbe, address);
+      yield_address = address;
+      /* A subroutine outputs the rows of a GROUP BY, a window, a merge or an OR of indexes. */
+      is_keyless_loop = op[1 + (op[1].opcode == OP_DecrJumpZero)].opcode == OP_Return;
+    } else if (lazypageIsLoopEnd(op) && op->p2 <= yield_address) {
+      lazypageHashCursor(source, has_ended ? 0 : vdbe->apCsr[op->p1]);
+    } else if (op->opcode == OP_Goto && op->p2 <= yield_address) {
+      /* A recursive query takes its next row from a queue. */
+      is_keyless_loop = vdbe->aOp[op->p2].opcode == OP_Rewind;
+    }
+    if (is_keyless_loop) lazypageHashCursor(source, 0);
+  }
+  for (address = start->p3; address < yield_address; address++) {
+    const Op *op = &vdbe->aOp[address];
+    int is_lookup = op->opcode == OP_SeekRowid || op->opcode == OP_SeekGE || op->opcode == OP_SeekLE;
+    if (is_lookup && op->p2 > yield_address) lazypageHashCursor(source, vdbe->apCsr[op->p1]);
+  }
+}
+
+/* Adds the old row of each UPDATE or DELETE whose trigger is running. */
+static void lazypageHashFrames(LazypageInsertSource *source, VdbeFrame *frame) {
+  for (; frame; frame = frame->pParent) {
+    if (((Trigger *)frame->token)->op != TK_INSERT) {
+      const Mem *old_rowid = &frame->aMem[frame->aOp[frame->pc].p1];
+      source->is_from_loop = 1;
+      source->lacks_keys |= !(old_rowid->flags & MEM_Int);
+      if (!source->lacks_keys) lazypageHashInteger(source, (u64)old_rowid->u.i, 8);
     }
   }
 }
+
+/* Each insert scans its program, so the rows of a longer one count as having no source keys. */
+#define LAZYPAGE_MAX_SCANNED_OP_COUNT 2048
 
 /* The output fields of `source` must be zero. */
 void lazypage_sqlite3_describe_insert(sqlite3 *db, LazypageInsertSource *source) {
   PreUpdate *update = db->pPreUpdate;
   Vdbe *vdbe = update->v;
   Index *index;
-  int address, is_buffered;
+  int address, insert_address = 0, is_buffered;
   for (index = update->pTab->pIndex; index; index = index->pNext) {
     int column = index->aiColumn[0];
     if (IsUniqueIndex(index) && index->nKeyCol == 1 && column >= 0 && column < 64) {
@@ -80,19 +105,27 @@ void lazypage_sqlite3_describe_insert(sqlite3 *db, LazypageInsertSource *source)
     }
   }
   if (source->skips_loops) return;
+  if (vdbe->nOp > LAZYPAGE_MAX_SCANNED_OP_COUNT) {
+    lazypageHashCursor(source, 0);
+    return;
+  }
   source->key_hash = 0xCBF29CE484222325ULL;
   for (address = 0; address < vdbe->nOp; address++) {
     const Op *op = &vdbe->aOp[address];
     if (op->opcode == OP_Insert && vdbe->apCsr[op->p1] == update->pCsr) {
-      lazypageHashLoops(source, vdbe, address);
+      insert_address = address;
+    } else if (lazypageIsLoopEnd(op) && op->p2 <= insert_address) {
+      lazypageHashCursor(source, vdbe->apCsr[op->p1]);
     }
   }
   /* The SELECT has filled a temporary table and ended, so only its own loops count. */
   is_buffered = source->lacks_keys;
-  if (is_buffered) source->is_from_loop = 0;
+  if (is_buffered) source->is_from_loop = source->lacks_keys = 0;
   for (address = 0; address < vdbe->nOp; address++) {
-    if (vdbe->aOp[address].opcode == OP_InitCoroutine) {
-      lazypageHashCoroutine(source, vdbe, &vdbe->aOp[address], is_buffered);
+    const Op *op = &vdbe->aOp[address];
+    if (op->opcode == OP_InitCoroutine && address < insert_address) {
+      lazypageHashCoroutine(source, vdbe, op, is_buffered);
     }
   }
+  lazypageHashFrames(source, vdbe->pFrame);
 }

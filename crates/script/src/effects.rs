@@ -11,7 +11,8 @@ use lazypage_core::script::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{RowEvent, RowImage};
-use crate::schema::Table;
+use crate::random_keys::RandomFragments;
+use crate::schema::{Column, Table};
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
 use crate::write_set::compute_value_key;
@@ -33,19 +34,6 @@ pub struct InsertSource {
     is_from_loop: c_int,
     lacks_keys: c_int,
     skips_loops: c_int,
-}
-
-/// Returns whether `value` is long enough to identify a row if it is random.
-fn may_be_random_key(value: ValueRef<'_>) -> bool {
-    const MIN_BYTE_COUNT: usize = 4;
-    match value {
-        ValueRef::Integer(integer) => integer.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS,
-        ValueRef::Blob(bytes) => bytes.len() >= MIN_BYTE_COUNT,
-        ValueRef::Text(text) => {
-            text.split(|byte| !byte.is_ascii_hexdigit()).any(|it| it.len() >= 2 * MIN_BYTE_COUNT)
-        }
-        ValueRef::Null | ValueRef::Real(_) => false,
-    }
 }
 
 struct InsertedRow {
@@ -92,6 +80,7 @@ pub struct EffectTracker {
     statement_hash: u64,
     highest_surplus_rowid: i64,
     has_used_random: bool,
+    random_fragments: RandomFragments,
     /// Set by CREATE TABLE AS, whose rows no hook reports.
     has_unreported_rows: bool,
     is_recording: bool,
@@ -163,6 +152,12 @@ impl EffectTracker {
                 .is_some_and(|kept| !kept.contains(&rowid))
     }
 
+    pub fn add_random_number(&mut self, number: u64) {
+        if self.is_recording {
+            self.random_fragments.add_number(number);
+        }
+    }
+
     pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
         self.native_rowids.insert(root_page, rowid);
     }
@@ -229,13 +224,20 @@ impl EffectTracker {
                 true => Some(RowName::AssignedRowids(rowid, rowid)),
                 false => is_of_values_clause.then_some(RowName::ExplicitRowid(rowid)),
             };
+            let is_reference = |column: &Column| {
+                table
+                    .references
+                    .iter()
+                    .filter_map(|it| it.column)
+                    .any(|index| table.columns[index].position == column.position)
+            };
             let is_unique = |position| position < 64 && source.unique_columns >> position & 1 == 1;
             let key =
                 table.columns.iter().zip(new.values.iter().copied()).filter(|(column, value)| {
                     self.is_recording
-                        && (column.is_primary_key
-                            || is_unique(column.position)
-                            || may_be_random_key(*value))
+                        && (((column.is_primary_key || is_unique(column.position))
+                            && !is_reference(column))
+                            || self.random_fragments.is_random(*value))
                 });
             group.first_rows.push(InsertedRow {
                 rowid,

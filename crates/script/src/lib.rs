@@ -16,6 +16,7 @@ mod options;
 mod overlay;
 mod parents;
 mod pool;
+mod random_keys;
 mod rowids;
 mod schema;
 mod session;

@@ -68,7 +68,9 @@ impl CallbackState {
         self.random_state.set(bits);
         bits = (bits ^ (bits >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
         bits = (bits ^ (bits >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
-        bits ^ (bits >> 31)
+        bits ^= bits >> 31;
+        self.tracker.borrow_mut().effects.iter_mut().for_each(|it| it.add_random_number(bits));
+        bits
     }
 }
 
