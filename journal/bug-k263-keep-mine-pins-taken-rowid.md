@@ -9,8 +9,8 @@ Status: fixed
 
 **Cause.** The SQL had no rowid, so the write was not voided, although its recording had one.
 
-**Fix.** A discard or a renumbering voids each dependent whose recording changes that row.
+**Fix.** A discard or a renumbering voids each dependent whose recording changes that row or stores its rowid.
 
 **Cost.** Such a write must be discarded and made anew.
 
-**Tests.** `extension/keep_mine_pins_update_to_taken_rowid`.
+**Tests.** `extension/keep_mine_pins_update_to_taken_rowid`, `extension/keep_mine_stores_taken_rowid_in_child`.

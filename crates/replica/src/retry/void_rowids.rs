@@ -250,30 +250,27 @@ impl ReplicaState {
     }
 
     /// Precedes the replacement of the script of `id` by `replacement`. Voids each dependent whose
-    /// recording changes a row by a native rowid that the row no longer has.
+    /// recording has a native rowid that its row no longer has.
     pub(crate) fn void_moved_rowids(
         &mut self,
         id: TransactionId,
         replacement: &Script,
     ) -> Result<()> {
         let previous = self.load_skeleton_or_default(self.get_entry(id)?)?;
-        let inserts = previous
-            .write_set
-            .iterate_changes()
-            .filter(|it| find_native_rowid(&previous, it).is_some());
-        let mut moved_rows = BTreeSet::from_iter(inserts.filter_map(find_row));
-        for row in replacement.write_set.iterate_changes().filter_map(find_row) {
-            moved_rows.remove(&row);
-        }
-        if moved_rows.is_empty() {
+        let kept_rows =
+            BTreeSet::from_iter(replacement.write_set.iterate_changes().filter_map(find_row));
+        let mut moved_rows = InsertedRows::from_script(&previous);
+        moved_rows.native_rowids.retain(|(table, _), rowids| {
+            rowids.retain(|rowid| !kept_rows.contains(&(table.as_str(), *rowid)));
+            !rowids.is_empty()
+        });
+        if moved_rows.native_rowids.is_empty() {
             return Ok(());
         }
         let dependents = self.collect_dependents(&[id], |entry| !entry.is_live());
         for dependent in Vec::from_iter(dependents.into_iter().cloned()) {
             let script = self.load_skeleton_or_default(&dependent)?;
-            let changes =
-                script.write_set.row_changes.iter().filter(|it| it.kind != RowChangeKind::Insert);
-            if changes.filter_map(find_row).any(|row| moved_rows.contains(&row)) {
+            if moved_rows.is_used_by_recording(&script) {
                 let voided = OutboxEntry { void_rowid: Some(VoidRowid::Reassignable), ..dependent };
                 self.ledger.append_change(Change::EntryStored(Box::new(voided)));
             }
