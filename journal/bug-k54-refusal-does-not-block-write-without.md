@@ -26,5 +26,5 @@ In `testing/cases/`: `device/refused_write_does_not_block_script_without_local_r
 `siblings/write_is_recorded_without_refused_strict_predecessor`.
 
 **Regression.** The device ran an endless script without a limit, and hung. A write that has never run on the device now gets 400 million
-instructions there, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
-its tables as unreadable. Test: `device/endless_script_behind_refusal_hangs_device`.
+instructions there, 10 s of CPU time except in a browser, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
+its tables as unreadable. Tests: `device/endless_script_behind_refusal_hangs_device`, `device/endless_path_query_behind_refusal_hangs_device`.

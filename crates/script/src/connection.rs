@@ -434,6 +434,10 @@ impl<S: PageSource + 'static> Connection<S> {
             limits.max_dirty_bytes *= 4;
             limits.max_temporary_bytes *= 4;
             self.limit_files(Some(limits));
+            // An instruction on a large value is slow. A browser has no clock for this.
+            let meter =
+                (!cfg!(target_family = "wasm")).then(|| CpuMeter::start(5 * limits.max_cpu_time));
+            self.session.handle.callbacks.cpu_meter.replace(meter);
             self.session
                 .handle
                 .callbacks

@@ -31,7 +31,7 @@ pub struct CallbackState {
     pub authorizer: RefCell<Authorizer>,
     /// Receives the changes of the running transaction.
     pub tracker: RefCell<ChangeTracker>,
-    /// Set during a sandboxed transaction.
+    /// Set during a sandboxed or bounded transaction.
     pub cpu_meter: RefCell<Option<CpuMeter>>,
     /// Set during a bounded transaction outside the sandbox.
     pub remaining_instruction_count: Cell<Option<u64>>,
@@ -161,7 +161,7 @@ unsafe extern "C" fn count_instructions(data: *mut c_void) -> c_int {
     let state = unsafe { &*data.cast::<CallbackState>() };
     let remaining = &state.remaining_instruction_count;
     remaining.set(remaining.get().map(|count| count.saturating_sub(COUNTING_PERIOD as u64)));
-    let is_exceeded = remaining.get() == Some(0);
+    let is_exceeded = remaining.get() == Some(0) || state.check_cpu_time().is_err();
     if is_exceeded {
         state.record_error(error!(
             LimitExceeded,
