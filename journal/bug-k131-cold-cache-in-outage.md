@@ -13,7 +13,8 @@ At first only leaders did, so one that was elected during the outage had nothing
 
 **Why the rest has no fix.** A commit with a supplied id must not apply if that id has an outcome (B2). Outcomes of 45 days
 have no bound, and a node's memory has one. Two histories whose memory is equal therefore differ in some id, and without
-object storage the only right answer for that id is `Unavailable`.
+object storage the only right answer for that id is `Unavailable`. The same holds for a sync, whose summary may span any
+history. This shows that some limit must exist. It does not show that 128 KiB for each volume is the best one.
 
 **Cost.** Half of the decoded cache, which is 9.4% of `memory_cache_bytes`. Every replica reads each new layer's metadata.
 

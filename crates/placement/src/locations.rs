@@ -16,6 +16,12 @@ pub struct StorageAddress {
     pub stores: BTreeMap<String, String>,
 }
 
+impl StorageAddress {
+    fn is_equivalent(&self, other: &Self) -> bool {
+        self.path == other.path && !self.endpoints.is_disjoint(&other.endpoints)
+    }
+}
+
 /// The addresses that are known to lead to the cluster's object storage.
 ///
 /// Invariant: all confirmed addresses lead to one storage, which has every referenced object.
@@ -48,8 +54,7 @@ impl StorageAddresses {
         &self,
         address: &StorageAddress,
     ) -> impl Iterator<Item = &StorageAddress> {
-        (self.confirmed.values())
-            .filter(|it| it.path == address.path && !it.endpoints.is_disjoint(&address.endpoints))
+        self.confirmed.values().filter(|it| it.is_equivalent(address))
     }
 
     /// Returns whether a node may use `address`. The first one that has the claim is trusted.
@@ -75,16 +80,22 @@ impl StorageAddresses {
         self.unconfirmed.insert(node_id, (address, evidence == StorageEvidence::Complete));
         let has_moved = |id| self.unconfirmed.get(id).is_some_and(|it| it.0.path == path && it.1);
         if host_ids.iter().all(has_moved) {
-            self.confirm_move(node_id);
+            let count_users = |id: &NodeId| {
+                self.unconfirmed
+                    .values()
+                    .filter(|it| it.0.is_equivalent(&self.unconfirmed[id].0))
+                    .count()
+            };
+            self.confirm_move(host_ids.iter().copied().max_by_key(count_users).unwrap_or(node_id));
         }
     }
 
-    /// Makes the storage of `node_id` that of the cluster, if it is unconfirmed.
+    /// Makes the storage of `node_id` that of the cluster, if it is unconfirmed. A node with other
+    /// endpoints must then show that it shares that storage.
     pub(crate) fn confirm_move(&mut self, node_id: NodeId) {
-        let Some(path) = self.unconfirmed.get(&node_id).map(|it| it.0.path.clone()) else { return };
-        let addresses = std::mem::take(&mut self.unconfirmed).into_iter();
-        self.confirmed =
-            addresses.map(|(id, it)| (id, it.0)).filter(|(_, it)| it.path == path).collect();
+        if let Some((address, _)) = self.unconfirmed.remove(&node_id) {
+            (self.confirmed, self.unconfirmed) = ([(node_id, address)].into(), BTreeMap::new());
+        }
     }
 }
 
@@ -96,8 +107,6 @@ pub struct Directories {
     nodes: BTreeMap<NodeId, (u64, bool)>,
     /// The fingerprint of each store by its name, as a confirmed node last saw it.
     stores: BTreeMap<String, u64>,
-    /// Set by a force, which may start from a backup, until the next report.
-    trusts_next_report: bool,
 }
 
 /// A node's fingerprint, and those of the stores that have answered it.
@@ -126,7 +135,7 @@ impl Directories {
     pub fn is_changed_by(&self, report: &DirectoryReport) -> bool {
         let mut next = self.clone();
         next.record_report(report.clone(), false);
-        (next.nodes, next.trusts_next_report) != (self.nodes.clone(), self.trusts_next_report)
+        next.nodes != self.nodes
     }
 
     pub(crate) fn record_report(&mut self, report: DirectoryReport, is_new_cluster: bool) {
@@ -135,8 +144,7 @@ impl Directories {
         let comparisons =
             store_fingerprints.iter().filter_map(|(name, new)| Some(self.stores.get(name)? != new));
         let has_own_stores = comparisons.min() == Some(true);
-        let is_confirmed = std::mem::take(&mut self.trusts_next_report)
-            || is_new_cluster
+        let is_confirmed = is_new_cluster
             || has_own_stores
             || self.nodes.is_empty()
             || self.is_confirmed(node_id, fingerprint);
@@ -149,10 +157,6 @@ impl Directories {
 
     pub(crate) fn confirm_all(&mut self) {
         self.nodes.values_mut().for_each(|(_, is_confirmed)| *is_confirmed = true);
-    }
-
-    pub(crate) fn trust_next_report(&mut self) {
-        self.trusts_next_report = true;
     }
 }
 

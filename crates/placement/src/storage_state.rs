@@ -92,6 +92,8 @@ pub enum Update {
     ReportStorage(NodeId, StorageAddress, StorageEvidence),
     /// Sets [`StorageState::store_set_id`], unless it is set.
     ProposeStoreSetId([u8; 16]),
+    /// An operator has activated the cluster through the node at this peer address.
+    ConfirmAddress(String),
 }
 
 impl Topology {
@@ -128,6 +130,7 @@ impl Topology {
                 let host_ids = groups.values().flat_map(|it| it.list_hosts()).collect();
                 storage.addresses.record_report(node_id, address, evidence, &host_ids);
             }
+            Update::ConfirmAddress(address) => _ = storage.confirmed_addresses.insert(address),
             Update::ProposeStoreSetId(id) => _ = storage.store_set_id.get_or_insert(id),
             Update::RaiseRevocationSequence(sequence) => {
                 revocations.sequence = revocations.sequence.max(sequence);

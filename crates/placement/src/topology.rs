@@ -187,7 +187,6 @@ impl Topology {
             let next = Arc::make_mut(&mut self);
             next.version += (era - next.get_era()) << ERA_SHIFT;
             next.revocations.is_imported = false;
-            next.storage.directories.trust_next_report();
         }
         self
     }

@@ -101,8 +101,15 @@ impl Shard {
         state.iter_volumes().flat_map(|it| it.iter_extents()).map(|it| it.object).collect()
     }
 
+    /// Returns whether the storage has this replica's checkpoint or a later one, and all its layers.
+    pub async fn is_storage_complete(&self) -> Result<bool> {
+        let loaded_id = *self.group.get_state_machine().loaded_checkpoint.lock();
+        let newest_id = list_checkpoints(&*self.object_store, self.id).await?.into_iter().max();
+        Ok(newest_id >= loaded_id && self.find_missing_object().await?.is_none())
+    }
+
     /// Returns an object that the applied state refers to, and that a listing lacks.
-    pub async fn find_missing_object(&self) -> Result<Option<ObjectId>> {
+    async fn find_missing_object(&self) -> Result<Option<ObjectId>> {
         let referenced_objects = self.list_referenced_objects();
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
         Ok(referenced_objects.into_iter().find(|object| !objects.contains_key(object)))

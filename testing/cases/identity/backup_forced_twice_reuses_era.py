@@ -21,6 +21,7 @@ def run_scenario(name: str, is_restored: bool) -> None:
         flags = ("--config", cluster.cluster_path, "--accept-data-loss")
         run_lazypage("cluster", "force", "node1", *flags, check=True)
         cluster.start_nodes(1)
+        assert cluster.run_client("cluster", "activate", "node1", timeout=60).returncode == 0
 
     def create_checkpointed_volume(volume: str) -> bool:
         def is_stored() -> bool:

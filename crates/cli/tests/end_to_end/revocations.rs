@@ -30,7 +30,10 @@ fn assert_only_stolen_is_refused(cluster: &TestCluster, [stolen, found]: &[Strin
     assert_eq!(cli.run_with_token(stolen, "volume info jobs").json["error"], "PermissionDenied");
     cli.run_with_token(found, "volume info jobs").expect_success();
     assert_eq!(cli.run_ok("device list-revoked")["devices"], json!([{ "device": "stolen" }]));
+}
 
+fn restore_stolen_device(cluster: &TestCluster, [stolen, _]: &[String; 2]) {
+    let cli = &cluster.cli;
     cli.run_ok("device restore stolen");
     wait_until("the device is accepted", || {
         cli.run_with_token(stolen, "volume info jobs").exit_code == 0
@@ -48,6 +51,7 @@ fn a_rebuilt_cluster_refuses_a_revoked_device() {
     cluster.start_all().unwrap();
     cluster.cli.run_ok("cluster rebuild");
     assert_only_stolen_is_refused(&cluster, &tokens);
+    restore_stolen_device(&cluster, &tokens);
 }
 
 #[test]
@@ -74,10 +78,8 @@ fn nodes_with_disks_from_before_a_revocation_refuse_the_device() {
         }
     }
     cluster.start_all().unwrap();
-    // The restored directories could be a copy of a cluster that runs elsewhere.
-    wait_until("the directories are confirmed", || {
-        cli.run_ok("cluster activate node1");
-        cli.run("gc jobs --timeout 10s").exit_code == 0
-    });
     assert_only_stolen_is_refused(&cluster, &tokens);
+    // The restored directories could be a copy, which must not change the stored revocations.
+    cli.run_ok("cluster activate node1");
+    restore_stolen_device(&cluster, &tokens);
 }

@@ -176,6 +176,10 @@ impl Recovery {
             return false;
         }
         if let Some(check) = &self.marker_check {
+            let voters = membership.configuration.list_voters();
+            let is_sole_voter = voters.len() == 1;
+            // A lost learner may have replaced one of two voters, which only the marker reveals.
+            let lost_node = lost_node.filter(|node_id| is_sole_voter || voters.contains(node_id));
             let has_answered = |node_id| {
                 node_id == context.node_id
                     || Some(node_id) == lost_node
@@ -183,8 +187,6 @@ impl Recovery {
             };
             let have_members_answered = self.iter_possible_voters().all(has_answered);
             // A sole voter may have added any node. One of two can be replaced only by a member.
-            let voters = membership.configuration.list_voters();
-            let is_sole_voter = voters.len() == 1;
             if is_sole_voter || !have_members_answered {
                 // Two starting voters need the storage for their snapshots anyway.
                 let is_required = is_sole_voter

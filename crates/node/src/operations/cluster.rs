@@ -20,7 +20,7 @@ mod ownership;
 mod revocations;
 
 pub use location::Location;
-use ownership::{get_ownership, run_ownership_monitor};
+use ownership::{activate_location, get_ownership, run_ownership_monitor};
 use revocations::{follow_revocations, list_revoked_devices, store_revocation_state};
 
 use super::Context;
@@ -46,8 +46,10 @@ pub async fn run_cluster_operation(
     match operation {
         ClusterOperation::ChangeTopology { transaction_id, json } => {
             let change = node.topology.change_topology(*transaction_id, json);
-            let Ok(Change::RestoreDevice(device)) = serde_json::from_str(json) else {
-                return change.await;
+            let device = match serde_json::from_str(json) {
+                Ok(Change::RestoreDevice(device)) => device,
+                Ok(Change::ActivateNode(_)) => return activate_location(node, change).await,
+                _ => return change.await,
             };
             revocations::raise_sequence(node).await?;
             change.await?;
@@ -91,7 +93,8 @@ pub async fn run_cluster_operation(
 /// Probes object storage, follows its owner, throttles compaction and refills the cache, until
 /// it is dropped.
 pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
-    let cache_persistence = node.layer_store.run_cache_persistence();
+    let cache_persistence =
+        node.layer_store.run_cache_persistence(|| node.topology.directory.get_cluster_id());
     tokio::join!(
         run_ownership_monitor(node, location),
         follow_revocations(node),

@@ -360,7 +360,15 @@ impl Disk {
             self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default();
         let addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
         let previous: Option<Vec<String>> = self.read_optional_file(CONFIGURED_STORES_FILE)?;
-        if previous.as_ref().is_some_and(|it| !it.iter().any(|it| addresses.contains(it))) {
+        let is_unmoved = match &previous {
+            Some(previous) => previous.iter().any(|it| addresses.contains(it)),
+            // An earlier release kept only the membership.
+            None => {
+                membership.0.is_empty()
+                    || membership.0.values().any(|it| addresses.contains(&it.address))
+            }
+        };
+        if !is_unmoved {
             membership.erase_other_addresses(&Vec::from_iter(
                 configured_stores.iter().map(|it| &*it.name),
             ));

@@ -187,7 +187,7 @@ impl Location {
     async fn report_unconfirmed_storage(&self, node: &Node) -> Result<()> {
         let mut is_complete = node.topology.placement.is_ready();
         for shard in node.topology.list_shards() {
-            is_complete = is_complete && matches!(shard.find_missing_object().await, Ok(None));
+            is_complete = is_complete && matches!(shard.is_storage_complete().await, Ok(true));
         }
         let evidence = if is_complete { StorageEvidence::Complete } else { StorageEvidence::Claim };
         self.submit_report(node, evidence).await

@@ -149,6 +149,20 @@ pub fn get_ownership(node: &Node) -> &Ownership {
     node.topology.local.config.ownership.as_ref().expect("a node's shards have an ownership")
 }
 
+/// Runs `activation` so that it confirms this node, whose new address and directory may not be
+/// recorded yet. This node then confirms the others.
+pub async fn activate_location(
+    node: &Node,
+    activation: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    // This reports an unconfirmed directory.
+    _ = get_ownership(node).check_location().await;
+    activation.await?;
+    let address = node.topology.directory.get_address(node.id).expect("a node has an address");
+    let update = Update::ConfirmAddress(address.peer_address);
+    node.topology.placement.submit_update(update).await.map_err(convert_placement_error)
+}
+
 /// Follows the owner of object storage until it is dropped. A fenced node leads no group.
 pub async fn run_ownership_monitor(node: &Node, location: Arc<Location>) {
     let (directory, placement) = (node.topology.directory.clone(), node.topology.placement.clone());
