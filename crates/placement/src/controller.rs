@@ -144,7 +144,9 @@ impl Controller {
         let node_id = address.id;
         let topology = self.directory.get_topology();
         let StorageState { claim, confirmed_addresses, .. } = &topology.storage;
-        let is_new_cluster = claim.is_none() && !topology.bootstrap_ids.is_empty();
+        // The claim may be chosen before the first heartbeat arrives.
+        let is_new_cluster = confirmed_addresses.is_empty()
+            || (claim.is_none() && !topology.bootstrap_ids.is_empty());
         let may_confirm = is_new_cluster || confirmed_addresses.contains(&address.peer_address);
         let is_unconfirmed =
             |node: &Node| !confirmed_addresses.contains(&node.address.peer_address);

@@ -13,7 +13,8 @@ use lazypage_consensus::{
     ProposeError, SnapshotFuture, StateMachine,
 };
 use lazypage_placement::{
-    Change, ClusterStatus, Directory, Error, NodeAddress, Placement, ShardHost, bootstrap_cluster,
+    Change, ClusterStatus, Directory, Error, NodeAddress, Placement, ShardHost, Update,
+    bootstrap_cluster,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -136,10 +137,10 @@ fn build_address(id: NodeId) -> NodeAddress {
 }
 
 impl Fixture {
-    async fn start(node_count: u64) -> Self {
+    async fn bootstrap_nodes(node_count: u64) -> Self {
         let cluster = TestCluster::start(8).await;
         let initial_nodes = (1..=node_count).map(build_address).collect();
-        let mut fixture =
+        let fixture =
             Self { cluster, registry: Arc::default(), initial_nodes, load: Default::default() };
         for node_id in 1..=node_count {
             let directory = Directory::open(None, &fixture.initial_nodes);
@@ -150,6 +151,11 @@ impl Fixture {
             fixture.cluster.get_disk(node_id).set_max_sync_delay(Duration::from_millis(5));
             fixture.start_service(host, directory);
         }
+        fixture
+    }
+
+    async fn start(node_count: u64) -> Self {
+        let mut fixture = Self::bootstrap_nodes(node_count).await;
         fixture.wait_for_balance((1..=node_count).collect()).await;
         for shard_id in 0..SHARD_COUNT {
             fixture.load.spawn(fixture.registry.clone().generate_load(shard_id));
@@ -450,4 +456,20 @@ async fn stored_topology_is_read_back_and_prevents_a_second_bootstrap() {
         let host = TestCluster::start(1).await.get_host(1);
         assert_eq!(bootstrap_cluster(&host, &directory, &nodes, 2).await.is_ok(), is_first);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_heartbeat_confirms_addresses_also_after_the_claim() {
+    let fixture = Fixture::bootstrap_nodes(3).await;
+    // This ends the heartbeats, but not the replicas.
+    (1..=3).for_each(|node_id| fixture.get_node(node_id).placement.stop());
+    for node_id in 1..=3 {
+        let vote = Update::VoteForClaim(node_id, "claim".into());
+        fixture.get_node(1).placement.submit_update(vote).await.unwrap();
+    }
+    for node_id in 1..=3 {
+        fixture.start_node(node_id).await;
+    }
+    let status = fixture.wait_for_balance([1, 2, 3].into()).await;
+    assert_eq!(status.topology.storage.confirmed_addresses.len(), 3);
 }

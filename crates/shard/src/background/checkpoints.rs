@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{Result, error};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::schedule::{ChangeTracker, StaggeredPeriods};
 use crate::{Shard, command::Operation, machine::CheckpointSummary, shard::convert_to_millis};
@@ -12,6 +12,8 @@ use crate::{Shard, command::Operation, machine::CheckpointSummary, shard::conver
 const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
 /// The limit on the mean rate of timed checkpoints that are less than `checkpoint_interval` apart.
 const TIMED_BYTES_PER_SECOND: f64 = 128.0 * 1024.0;
+/// The longest that a sweep after a failed checkpoint delays the next attempt.
+const PURGE_SWEEP_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Shard {
     pub(super) async fn run_checkpoint_loop(&self, term: u64) {
@@ -55,13 +57,20 @@ impl Shard {
                 let result = self.write_checkpoint().await;
                 let storage_count = Some(self.lock_state().change_counts.storage);
                 let is_sweep_due = result.is_err() && swept_count != storage_count;
-                if let Some(checkpoint) = self.finish_step("checkpoint", result).await {
+                let sweep = async {
+                    // The failed checkpoint is the fault to report.
+                    if is_sweep_due
+                        && let Ok(Ok(())) =
+                            timeout(PURGE_SWEEP_TIMEOUT, self.sweep_purged_volumes(term)).await
+                    {
+                        swept_count = storage_count;
+                    }
+                };
+                if let (Some(checkpoint), ()) =
+                    tokio::join!(biased; self.finish_step("checkpoint", result), sweep)
+                {
                     (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);
                     tracker.clear_pending();
-                }
-                // The failed checkpoint is the fault to report.
-                if is_sweep_due && self.sweep_purged_volumes(term).await.is_ok() {
-                    swept_count = storage_count;
                 }
             }
         }
