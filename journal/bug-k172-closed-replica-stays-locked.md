@@ -13,3 +13,4 @@ type, and waits for the running calls. It fails if a call still runs after 30 s.
 **Tests.** `field/closed_replica_stays_locked_during_sync` and `field/closed_replica_stays_locked_by_handles`.
 
 Closing the objects in turn waited for one that another's transaction blocked (`field/close_waits_for_blocked_connection`).
+Polling them was then starved by consecutive calls (`field/close_is_starved_by_busy_connection`), which now fail.

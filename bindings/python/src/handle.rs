@@ -1,6 +1,7 @@
 //! The objects that keep a replica's directory locked, and are therefore closed with it.
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lazypage_client::Result;
 use lazypage_core::bail;
@@ -13,18 +14,23 @@ pub trait Close: Send + Sync {
 
 /// A value until it is closed. The lock is reentrant, so that a call from a user function fails
 /// instead of waiting forever.
-pub struct Handle<T>(ReentrantMutex<RefCell<Option<T>>>);
+pub struct Handle<T> {
+    slot: ReentrantMutex<RefCell<Option<T>>>,
+    /// The next access drops the value.
+    is_closing: AtomicBool,
+}
 
 impl<T> Handle<T> {
     pub fn new(value: T) -> Self {
-        Self(ReentrantMutex::new(RefCell::new(Some(value))))
+        Self { slot: ReentrantMutex::new(RefCell::new(Some(value))), is_closing: false.into() }
     }
 
     pub fn access_slot<R>(&self, call: impl FnOnce(&mut Option<T>) -> Result<R>) -> Result<R> {
-        let guard = self.0.lock();
+        let guard = self.slot.lock();
         let Ok(mut slot) = guard.try_borrow_mut() else {
             bail!(InvalidArgument, "a function or collation cannot use its own connection");
         };
+        drop(slot.take_if(|_| self.is_closing.load(Relaxed)));
         call(&mut slot)
     }
 
@@ -35,6 +41,7 @@ impl<T> Handle<T> {
 
 impl<T: Send> Close for Handle<T> {
     fn try_close(&self) -> Result<bool> {
-        self.0.try_lock().map_or(Ok(false), |_guard| self.close().map(|()| true))
+        self.is_closing.store(true, Relaxed);
+        self.slot.try_lock().map_or(Ok(false), |_guard| self.close().map(|()| true))
     }
 }
