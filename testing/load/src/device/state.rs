@@ -7,6 +7,8 @@
 //! - A write gets a new transaction id only after a final refusal.
 
 mod replies;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -107,6 +109,9 @@ pub struct DeviceState {
     needs_reset: bool,
     is_starting: bool,
     is_waiting: bool,
+    /// The most writes in flight. A conflict blocks all of them, so without a limit the work for a
+    /// backlog grows with the square of its length. Each commit raises it by one.
+    write_window: usize,
     last_error: Option<String>,
 }
 
@@ -127,6 +132,7 @@ impl DeviceState {
             needs_reset: false,
             is_starting: false,
             is_waiting: false,
+            write_window: usize::MAX,
             last_error: None,
         }
     }
@@ -313,6 +319,7 @@ impl DeviceState {
             Connectivity::Queueing if operation.is_uncertain => return None,
             Connectivity::Queueing => Method::Queue,
             _ if needs_retry && position > 0 => return None,
+            _ if position >= self.write_window => return None,
             _ if needs_retry => Method::Retry,
             _ => Method::Submit,
         };

@@ -13,6 +13,8 @@ use crate::random::create_stream;
 use crate::transaction::EmptyResult;
 use crate::workload::TransactionKind;
 
+const MAX_SYNC_ATTEMPT_COUNT: usize = 10;
+
 impl Device {
     /// Returns the store from which the devices of this database start: empty, or with a random
     /// `--resident-percent` of the pages.
@@ -52,7 +54,12 @@ impl Device {
         self.link.set_profile(LinkProfile::default());
         self.link.set_up();
         process.set_online(true);
-        process.sync_replica()?;
+        let sync_replica = || process.sync_replica().map(drop);
+        // A saturated node refuses connections, which the setup has no reason to give up on at once.
+        (1..MAX_SYNC_ATTEMPT_COUNT).fold(sync_replica(), |result, _| match result {
+            Err(error) if error.kind == lazypage_client::ErrorKind::Overloaded => sync_replica(),
+            result => result,
+        })?;
         let schema = self.environment.plan.get_schema(plan.database_index);
         let names = group.list_steps().flat_map(|step| schema.list_step_transactions(step));
         let random = &mut self.environment.create_device_stream(plan, "warm");
