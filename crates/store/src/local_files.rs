@@ -4,7 +4,8 @@
 //! failure here makes the caller ask the store, which detects and repairs a corrupt copy.
 //!
 //! A read that misses the page cache fails at once, but still queues a disk read, and blocks if that
-//! queue is full. So such reads are limited, and stop while the disk is slow.
+//! queue is full. So the kernel is asked first. If it cannot tell, such reads are limited, and stop
+//! while the disk is slow.
 //! See `journal/cold-start.md`.
 
 use std::fs::File;
@@ -147,6 +148,9 @@ impl LocalFiles {
     }
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> std::io::Result<Vec<u8>> {
+        if page_cache::is_known_absent(file, &range) {
+            return Err(std::io::ErrorKind::WouldBlock.into());
+        }
         let count_miss = |_: &_| _ = self.health.unanswered_miss_count.fetch_add(1, Relaxed);
         page_cache::read_cached(file, range).inspect_err(count_miss)
     }
@@ -169,6 +173,25 @@ fn parse_header(bytes: &[u8], key: &str) -> Option<ObjectInfo> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn absent_range_is_not_read_and_does_not_stop_the_reads_of_cached_ones() {
+        use std::os::unix::fs::FileExt;
+
+        let directory = tempfile::tempdir().unwrap();
+        let files = LocalFiles::open(&DirectoryId::read_from(directory.path()).unwrap()).unwrap();
+        let file = tempfile::tempfile_in(&directory).unwrap();
+        // The hole before these bytes is not in the page cache.
+        file.write_all_at(b"cached", 64 << 20).unwrap();
+        assert!(!page_cache::is_known_absent(&file, &(64 << 20..(64 << 20) + 6)));
+        if !page_cache::is_known_absent(&file, &(0..8192)) {
+            return eprintln!("skipped: this kernel lacks cachestat");
+        }
+        assert!(files.read_cached(&file, 0..8192).is_err());
+        assert!(page_cache::is_known_absent(&file, &(0..4096)), "the kernel has started a read");
+        assert_eq!(files.health.unanswered_miss_count.load(Relaxed), 0);
+    }
 
     #[test]
     fn a_slow_read_pauses_the_reads_in_proportion() {

@@ -1,13 +1,14 @@
 //! Reads that only the kernel's page cache may answer. They fail instead of waiting for the disk,
 //! and always fail on systems other than Linux.
 
-pub(crate) use platform::{disable_read_ahead, open_cached, read_cached};
+pub(crate) use platform::{disable_read_ahead, is_known_absent, open_cached, read_cached};
 
 #[cfg(target_os = "linux")]
 mod platform {
     use std::fs::File;
     use std::io::{self, IoSliceMut};
     use std::ops::Range;
+    use std::os::fd::AsRawFd;
     use std::path::Path;
 
     use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, openat2};
@@ -21,6 +22,19 @@ mod platform {
     /// Otherwise the kernel reads up to several MiB around a random read (journal/cold-start.md).
     pub fn disable_read_ahead(file: &File) {
         _ = fadvise(file, 0, None, Advice::Random);
+    }
+
+    /// Returns whether the page cache lacks a part of `range`. Unlike a read, it starts no disk I/O.
+    /// It returns false before Linux 6.5, and for a file that this user neither owns nor may write.
+    pub fn is_known_absent(file: &File, range: &Range<u64>) -> bool {
+        const SYS_CACHESTAT: libc::c_long = 451;
+        let (request, mut counts) = ([range.start, range.end - range.start], [0_u64; 5]);
+        // SAFETY: the arrays have the layouts of `struct cachestat_range` and `struct cachestat`.
+        let code = unsafe {
+            libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), request.as_ptr(), counts.as_mut_ptr(), 0)
+        };
+        let page_bytes = rustix::param::page_size() as u64;
+        code == 0 && counts[0] < range.end.div_ceil(page_bytes) - range.start / page_bytes
     }
 
     pub fn read_cached(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -43,6 +57,10 @@ mod platform {
     }
 
     pub fn disable_read_ahead(_: &File) {}
+
+    pub fn is_known_absent(_: &File, _: &Range<u64>) -> bool {
+        false
+    }
 
     pub fn read_cached(_: &File, _: Range<u64>) -> io::Result<Vec<u8>> {
         Err(io::ErrorKind::Unsupported.into())
