@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lazypage_core::{Access, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
+use lazypage_core::{Access, Digest, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 
@@ -34,12 +34,13 @@ impl Context<'_> {
         self.shard.check_device_may_read(volume_id, &self.claims.device, lsn).await
     }
 
-    /// Removes the rows from another device's record, unless the token may read them.
-    pub fn redact_record(&self, record: OutcomeRecord) -> OutcomeRecord {
+    /// Removes the rows from another device's record, unless the token may read them. `digest` is
+    /// that of the write which the request has, if it has one.
+    pub fn redact_record(&self, record: OutcomeRecord, digest: Option<Digest>) -> OutcomeRecord {
         if self.may_read_history() || record.device == self.claims.device {
             return record;
         }
-        lazypage_sequencer::rules::remove_rows(record)
+        lazypage_sequencer::rules::remove_rows(record, digest)
     }
 
     /// Waits for `event`. After each interval in which `is_advancing`, it tells

@@ -44,11 +44,16 @@ pub fn answer_duplicate(record: OutcomeRecord, digest: Digest) -> Outcome {
     Outcome::Refused(Error { transaction_id: is_applied.then_some(id), ..error })
 }
 
-/// Returns `record` without the values that its write returned or found.
-pub fn remove_rows(mut record: OutcomeRecord) -> OutcomeRecord {
+/// Returns `record` without the values that its write returned or found. The hashes of its changes
+/// would let a short value be guessed, so only a requester that has the write's `digest` gets them.
+pub fn remove_rows(mut record: OutcomeRecord, digest: Option<Digest>) -> OutcomeRecord {
+    let has_write = digest == Some(record.digest);
     match &mut record.outcome {
         Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => {
-            *rows = Rows { effects: rows.effects.take(), ..Rows::create_unknown() }
+            *rows = Rows {
+                effects: rows.effects.take().filter(|_| has_write),
+                ..Rows::create_unknown()
+            }
         }
         Outcome::Refused(error) => {
             *error = Error::new(error.kind, "another device sent this write, and it was refused");

@@ -112,7 +112,7 @@ pub async fn run_operation(
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
                 return Ok(());
             };
-            let record = context.redact_record(record);
+            let record = context.redact_record(record, digest);
             let digest = digest.unwrap_or(record.digest);
             let outcome = lazypage_sequencer::rules::answer_duplicate(record, digest);
             sink.send_frame(&Frame::Outcome { id: reference.id, outcome }).await

@@ -109,7 +109,8 @@ impl<'a> Writer<'a> {
             let head = shard.get_head(self.volume_id)?;
             let lookup = shard.find_outcome(self.volume_id, reference).await?;
             if let Some(record) = lookup.record {
-                let outcome = answer_duplicate(self.context.redact_record(record), digest);
+                let outcome =
+                    answer_duplicate(self.context.redact_record(record, Some(digest)), digest);
                 return Ok(Some(self.count_decision(outcome.into())));
             }
             let user_version = self.find_user_version(head, reference, intent).await?;

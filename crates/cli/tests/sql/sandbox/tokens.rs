@@ -42,12 +42,13 @@ fn new_device_reads_no_earlier_snapshot_and_no_rows_of_another_device() {
 
     let Operation::Exchange(exchange) = &write else { unreachable!() };
     for operation in [Operation::FindOutcome(exchange.writes[0].reference, None), write] {
+        let has_write = matches!(operation, Operation::Exchange(_));
         let frame = block_on(reader.start_call(operation).next()).unwrap().unwrap();
         let Frame::Outcome { outcome, .. } = frame else { panic!("{frame:?}") };
         let Outcome::Committed { snapshot: found, mut rows } = outcome else {
             panic!("{outcome:?}")
         };
-        rows.effects = None;
+        assert_eq!(rows.effects.take().is_some(), has_write);
         assert_eq!((found, rows), (snapshot, lazypage_core::script::Rows::create_unknown()));
     }
 }
