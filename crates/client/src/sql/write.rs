@@ -75,10 +75,12 @@ impl Replica {
     fn run_reserved_write(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
         /// Covers a rolling restart of a volume's three replicas.
         const MAX_ATTEMPT_COUNT: u32 = 4;
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut reference) = (1, None);
         loop {
             let _writer = self.engine.acquire_writer()?;
             let mut attempt = Attempt::new(self, options, true);
+            // With another id, a copy of the replica could retry the stale attempt and apply it too.
+            attempt.reference = *reference.get_or_insert(attempt.reference);
             let result = self.engine.run_reserved(|ticket| {
                 attempt.ticket = Some(ticket);
                 self.run_attempt(script, &attempt)?.wait_as_latest_attempt()
