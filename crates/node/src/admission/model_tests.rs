@@ -135,24 +135,49 @@ fn list_scenarios(base_load: f64, burst_load: f64) -> impl Iterator<Item = Scena
     [(100.0, 0.3), (400.0, 0.3), (400.0, 0.001), (400.0, 0.6)].into_iter().map(create_scenario)
 }
 
+/// Each load of a burst, with the share of the capacity that must complete during it.
+const BURSTS: [(f64, f64); 3] = [(1.5, 0.9), (3.0, 0.85), (10.0, 0.7)];
+
+fn check_goodput(scenario: Scenario, wakes: &[Wake], min_goodput: f64) {
+    let window = BURST_SECONDS.start + 3.0..BURST_SECONDS.end;
+    let end_times = wakes.iter().filter_map(|wake| wake.end_seconds);
+    let goodput = end_times.filter(|seconds| window.contains(seconds)).count() as f64
+        / (scenario.capacity * (window.end - window.start));
+    assert!(goodput >= min_goodput, "{scenario:?}: goodput {goodput}");
+}
+
+fn check_recovery(scenario: Scenario, wakes: &[Wake]) {
+    let max_seconds = 3.0 * scenario.round_trip_seconds + 0.5;
+    for wake in wakes.iter().filter(|it| it.start_seconds > BURST_SECONDS.end + 10.0) {
+        let seconds = wake.end_seconds.map(|end| end - wake.start_seconds);
+        assert!(
+            seconds.is_some_and(|it| it < max_seconds),
+            "slow wake in {scenario:?}: {seconds:?}"
+        );
+    }
+}
+
 #[test]
 fn goodput_stays_near_capacity_under_overload_and_the_node_recovers() {
-    for (base_load, burst_load, min_goodput) in
-        [(0.05, 1.5, 0.9), (0.5, 1.5, 0.9), (0.05, 3.0, 0.85), (0.5, 10.0, 0.7), (0.05, 10.0, 0.7)]
-    {
-        for scenario in list_scenarios(base_load, burst_load) {
-            let wakes = run_model(scenario);
-            let window = BURST_SECONDS.start + 3.0..BURST_SECONDS.end;
-            let end_times = wakes.iter().filter_map(|wake| wake.end_seconds);
-            let goodput = end_times.filter(|seconds| window.contains(seconds)).count() as f64
-                / (scenario.capacity * (window.end - window.start));
-            assert!(goodput >= min_goodput, "{scenario:?}: goodput {goodput}");
-            let max_seconds = 3.0 * scenario.round_trip_seconds + 0.5;
-            for wake in wakes.iter().filter(|it| it.start_seconds > BURST_SECONDS.end + 10.0) {
-                let seconds = wake.end_seconds.map(|end| end - wake.start_seconds);
-                assert!(seconds.is_some_and(|it| it < max_seconds), "{scenario:?}: {seconds:?}");
+    for base_load in [0.05, 0.5, 0.7] {
+        for (burst_load, min_goodput) in BURSTS {
+            for scenario in list_scenarios(base_load, burst_load) {
+                let wakes = run_model(scenario);
+                check_goodput(scenario, &wakes, min_goodput);
+                if base_load < 0.7 {
+                    check_recovery(scenario, &wakes);
+                }
             }
         }
+    }
+}
+
+/// Expected to fail: see `journal/bug-t1-recovery-at-high-base-load.md`.
+#[test]
+#[should_panic(expected = "slow wake")]
+fn node_recovers_at_a_base_load_of_70_percent() {
+    for scenario in BURSTS.into_iter().flat_map(|(burst_load, _)| list_scenarios(0.7, burst_load)) {
+        check_recovery(scenario, &run_model(scenario));
     }
 }
 
