@@ -7,7 +7,7 @@ use lazypage_script::{ContentVersion, RunOptions, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
-    ScriptResult,
+    PageList, ScriptResult,
     inline_pool::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
     protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
@@ -64,6 +64,8 @@ pub struct InlineRunner {
     confirmed_version: Option<ContentVersion>,
     /// The pages that the last run read before it missed one. Its repetition gets them at once.
     repeated_indexes: Vec<PageIndex>,
+    /// The content of those pages, until the connection is released.
+    repeated_pages: PageList,
     /// The CPU time of the last run.
     pub cpu_time: Duration,
 }
@@ -85,6 +87,7 @@ impl InlineRunner {
             connection: None,
             confirmed_version: None,
             repeated_indexes: Vec::new(),
+            repeated_pages: Vec::new(),
             cpu_time: Duration::ZERO,
         }
     }
@@ -95,7 +98,15 @@ impl InlineRunner {
 
     /// Lets the worker return the connection to its pool, which frees its memory for other volumes.
     pub fn release_connection(&mut self) {
-        self.connection = None;
+        (self.connection, self.repeated_pages) = Default::default();
+    }
+
+    /// Returns the pages of the view that the last run read before its miss, and that are not held.
+    pub fn take_repeated_pages(&mut self) -> PageList {
+        let (pages, mut repeated) = (self.pages.0.lock(), std::mem::take(&mut self.repeated_pages));
+        repeated
+            .retain(|(index, _)| pages.is_applied(*index) && !pages.fetched.contains_key(index));
+        repeated
     }
 
     /// Declares that the pages at `version` are the result of the last run, which keeps SQLite's
@@ -111,7 +122,7 @@ impl InlineRunner {
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
         let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
-        self.cpu_time = Duration::ZERO;
+        (self.cpu_time, self.repeated_pages) = Default::default();
         if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
             return Err(Interruption::LimitReached);
         }
@@ -154,6 +165,7 @@ impl InlineRunner {
         let page_size = pages.view.get_info().page_size.as_usize();
         let mut read_ahead = ReadAhead::new(MAX_UNREQUESTED_BYTES / page_size);
         let (mut interruption, mut all_indexes, mut sent_bytes) = (None, Vec::new(), 0);
+        let mut sent_pages = PageList::new();
         let result = loop {
             let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(&message)
             else {
@@ -186,13 +198,17 @@ impl InlineRunner {
                 }
             }
             sent_bytes += batch.len() * page_size;
+            if sent_bytes <= MAX_UNREQUESTED_BYTES {
+                sent_pages.extend((index..).zip(batch.iter().map(|page| page.0.clone())));
+            }
             read_ahead.record_batch(index, batch.len());
             message = NodeMessage::Pages(batch);
         };
         worker.release();
         let result = result.ok_or(Interruption::LimitReached)?;
         if matches!(interruption, Some(Interruption::PageMiss(_))) {
-            self.repeated_indexes = all_indexes;
+            sent_pages.retain(|(index, _)| all_indexes.contains(index));
+            (self.repeated_indexes, self.repeated_pages) = (all_indexes, sent_pages);
         }
         interruption.map_or_else(|| Ok(result?), Err)
     }

@@ -134,15 +134,21 @@ impl<'a> SqlSession<'a> {
         Err(Interruption::LimitReached)
     }
 
-    /// Waits for a page of the snapshot, and holds it until the session ends.
+    /// Waits for a page of the snapshot, and holds it until the session ends, with those that the
+    /// script has read before it.
     pub async fn fetch_page(&mut self, index: PageIndex) -> Result<()> {
+        let repeated_pages = self.runner.take_repeated_pages();
         self.runner.release_connection();
         let mut indexes = std::mem::take(&mut self.predicted_indexes);
         indexes.push(index);
-        self.memory.add_bytes(indexes.len() * self.info.page_size.as_usize())?;
+        self.memory
+            .add_bytes((repeated_pages.len() + indexes.len()) * self.info.page_size.as_usize())?;
         let view = self.runner.lock_pages().view.clone();
         let pages = view.read_raw_pages(&indexes).await?.into_iter().map(|page| page.bytes);
-        self.runner.lock_pages().fetched.extend(indexes.into_iter().zip(pages));
+        self.runner
+            .lock_pages()
+            .fetched
+            .extend(indexes.into_iter().zip(pages).chain(repeated_pages));
         Ok(())
     }
 
