@@ -104,9 +104,7 @@ impl Replica {
             self.check_portable_reads(attempt.options.based_on.as_ref(), attempt.is_online)?;
         }
         let digest = script.compute_digest();
-        if let Some(pending) =
-            engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)?
-        {
+        if let Some(pending) = self.answer_repetition(attempt, digest)? {
             return Ok(pending);
         }
         if attempt.is_online && attempt.mode == WriteMode::Script {
@@ -326,14 +324,40 @@ impl Replica {
         digest: Digest,
         error: Error,
     ) -> Result<PendingWrite> {
-        let id = attempt.options.transaction_id;
-        let Some(id) = id.filter(|_| attempt.is_online && is_terminal_error(&error)) else {
-            return Err(error);
-        };
+        let may_be_repetition =
+            attempt.reference.is_supplied && attempt.is_online && is_terminal_error(&error);
+        match may_be_repetition {
+            true => self.fetch_earlier_success(attempt, digest)?.ok_or(error),
+            false => Err(error),
+        }
+    }
+
+    /// Returns the handle of the earlier call that `attempt` repeats, if the replica knows of one.
+    /// Reads would show a second entry for it on a snapshot that already includes it.
+    pub(super) fn answer_repetition(
+        &self,
+        attempt: &Attempt,
+        digest: Digest,
+    ) -> Result<Option<PendingWrite>> {
+        let id = attempt.reference.id;
+        let pending = self.engine.find_repeated_write(id, digest, attempt.is_online)?;
+        if pending.is_some() || self.engine.lock().state.find_recent_outcome(id, digest).is_none() {
+            return Ok(pending);
+        }
+        self.fetch_earlier_success(attempt, digest)
+    }
+
+    /// Returns the success that the servers have recorded for the supplied id of `attempt`.
+    fn fetch_earlier_success(
+        &self,
+        attempt: &Attempt,
+        digest: Digest,
+    ) -> Result<Option<PendingWrite>> {
+        let Some(id) = attempt.options.transaction_id else { return Ok(None) };
         let Some((recorded_id, Outcome::Committed { .. } | Outcome::Unchanged { .. })) =
             self.find_latest_attempt(id)?
         else {
-            return Err(error);
+            return Ok(None);
         };
         // Only a write makes the server compare digests. It answers this one from its record.
         let reference = WriteRef { id: recorded_id, ..attempt.reference };
@@ -351,7 +375,7 @@ impl Replica {
                 Frame::Outcome { outcome: Outcome::Refused(error), .. }
                 | Frame::Undecided { error, .. },
             ) => return Err(error.with_transaction_id(id)),
-            _ => return Err(error),
+            _ => return Ok(None),
         };
         // No entry stands for this write, so only the snapshot can show it to a read.
         if self.engine.lock().state.get_lsn() < Some(lsn) {
@@ -364,7 +388,10 @@ impl Replica {
             Rows { effects: None, ..rows }
         };
         let queued = WriteResult::create_queued(id, Some(lsn), attempt.start_statistics);
-        Ok(PendingWrite::create_finished(&self.engine, WriteResult { status, rows, ..queued }))
+        Ok(Some(PendingWrite::create_finished(
+            &self.engine,
+            WriteResult { status, rows, ..queued },
+        )))
     }
 
     fn finish_read(
