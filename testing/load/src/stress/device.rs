@@ -276,6 +276,7 @@ impl<'a> Device<'a> {
     /// Returns options with an id from the application or the library, at random.
     pub fn draw_write_options(&mut self) -> WriteOptions {
         let transaction_id = self.random.random::<bool>().then(|| TransactionId(rand::random()));
+        self.context.supplied_ids.lock().extend(transaction_id);
         WriteOptions { transaction_id, ..WriteOptions::default() }
     }
 

@@ -143,7 +143,7 @@ impl Device<'_> {
         let script = write.script.as_ref().filter(|script| self.workload.permits_force(script));
         let (kind, result) = match (script, self.random.random_range(0..3)) {
             (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
-            (Some(script), 1) => ("repeated_writes", self.repeat_write(id, write.mode, script)),
+            (Some(script), 1) => ("repeated_writes", self.repeat_write(write, script)),
             _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
             _ => ("retried_writes", self.driver.replica.retry_write(id).map(drop)),
         };
@@ -159,14 +159,19 @@ impl Device<'_> {
     }
 
     /// Discards a write, and queues its SQL again under the same id.
-    fn repeat_write(&self, id: TransactionId, mode: WriteMode, script: &Script) -> Result<()> {
+    fn repeat_write(&self, write: &OutboxWrite, script: &Script) -> Result<()> {
+        let (id, mode) = (write.transaction_id, write.mode);
+        let was_supplied = !self.context.supplied_ids.lock().insert(id);
+        let is_stale = write.error.as_ref().is_some_and(|it| it.kind == ErrorKind::StaleSnapshot);
         self.driver.replica.discard_write(id)?;
         let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
         match self.driver.replica.queue_script(&remove_recording(script), &options.with_mode(mode))
         {
-            // A supplied id keeps its discard, so the write stays discarded.
+            // The servers have no record of that refusal, so a supplied id keeps its discard.
             Err(error)
-                if error.kind == lazypage_core::ErrorKind::TransactionIdReused
+                if was_supplied
+                    && is_stale
+                    && error.kind == ErrorKind::TransactionIdReused
                     && error.message.contains("has been discarded") =>
             {
                 Ok(())

@@ -95,6 +95,8 @@ pub(crate) struct Context {
     runtime: tokio::runtime::Runtime,
     violations: Mutex<Vec<String>>,
     counts: Mutex<BTreeMap<String, u64>>,
+    /// The transaction ids that an application has supplied, in any copy of a replica.
+    pub supplied_ids: Mutex<std::collections::HashSet<lazypage_client::TransactionId>>,
 }
 
 impl Context {
@@ -177,6 +179,7 @@ pub fn run_stress(options: &Options) -> Result<Report> {
             .build()?,
         violations: Mutex::default(),
         counts: Mutex::default(),
+        supplied_ids: Mutex::default(),
     };
     let volumes = create_volumes(&context, options.volume_count)?;
     let names = volumes.iter().map(|volume| volume.name.clone());

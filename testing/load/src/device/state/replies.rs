@@ -67,7 +67,12 @@ impl DeviceState {
                 operation.is_uncertain |= operation.submission.is_none()
             }
             // An earlier write was refused and discarded during the local run, so nothing was stored.
-            Reply::Failed(error) if error.kind == ErrorKind::Blocked => {
+            Reply::Failed(error)
+                if error.kind == ErrorKind::Blocked
+                    && error.transaction_id.is_none()
+                    && self.log.steps[step_index].is_write
+                    && matches!(call, Call::Run { .. }) =>
+            {
                 self.record_refusal(position, false)
             }
             Reply::Failed(error) | Reply::SyncedAndRead(Err(error)) => {
