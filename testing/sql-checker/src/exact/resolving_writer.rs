@@ -6,13 +6,14 @@ use std::{
 };
 
 use lazypage_client::{
-    Resolution, RowCause, RowConflict, TransactionId, Value, WriteConflict, WriteMode, WriteOptions,
+    Replica, Resolution, Result, RowCause, RowConflict, Script, TransactionId, Value,
+    WriteConflict, WriteMode, WriteOptions,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::{
     device::{Device, read_replica},
-    generator::{Generator, ShownRowids, TABLE_COLUMNS, Tables},
+    generator::{Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables},
     single_writer::format_differences,
 };
 use crate::{machine::Machine, workload::Workload};
@@ -28,6 +29,8 @@ struct Merge {
     base: Tables,
     mine: Tables,
     theirs: Tables,
+    /// Each row that the device has deleted, as it was just before its first deletion.
+    deleted_rows: Tables,
     /// By row and column index.
     chosen_values: BTreeMap<(RowKey, usize), Value>,
     /// For each row that is listed as assigned, whether it keeps theirs.
@@ -55,13 +58,13 @@ impl Merge {
         }
     }
 
-    /// Returns the expected rows. If a delete is left out, the device's edits before it stay. No read
-    /// has shown those, so such a row's cells that the rival has not changed are taken from `found`.
-    fn build_result(&self, found: &Tables) -> Tables {
+    /// Returns the expected rows. If a delete is left out, the device's edits before it stay.
+    fn build_result(&self) -> Tables {
         let mut result = Tables::new();
         for key in self.mine.keys().chain(self.theirs.keys()).collect::<BTreeSet<_>>() {
             let [base, mine, theirs] = [&self.base, &self.mine, &self.theirs].map(|it| it.get(key));
             let merge_cell = |index: usize| {
+                let mine = mine.or(self.deleted_rows.get(key));
                 let [base, mine, theirs] =
                     [base, mine, theirs].map(|row| row.map(|row| &row[index]));
                 let chosen = self.chosen_values.get(&(key.clone(), index));
@@ -73,19 +76,8 @@ impl Merge {
             };
             let row = match (mine.zip(theirs), self.listed_rows.get(key)) {
                 (Some((mine, _)), _) => Some((0..mine.len()).map(merge_cell).collect()),
-                (None, Some(true))
-                    if let (Some(base), Some(theirs), Some(found)) =
-                        (base, theirs, found.get(key)) =>
-                {
-                    let is_fixed = |index| {
-                        base[index] != theirs[index]
-                            || self.chosen_values.contains_key(&(key.clone(), index))
-                    };
-                    Some(
-                        (0..base.len())
-                            .map(|it| if is_fixed(it) { theirs } else { found }[it].clone())
-                            .collect(),
-                    )
+                (None, Some(true)) if let (Some(base), Some(_)) = (base, theirs) => {
+                    Some((0..base.len()).map(merge_cell).collect())
                 }
                 (None, Some(keeps_theirs)) => if *keeps_theirs { theirs } else { mine }.cloned(),
                 (None, None) => {
@@ -118,6 +110,28 @@ fn read_rowids<M: Machine>(device: &Device<M>) -> ShownRowids {
     rows.into_iter().map(convert_row).collect()
 }
 
+/// Adds the rows that `script` would delete to `deleted_rows`, unless that has them.
+fn collect_deleted_rows(
+    replica: &Replica,
+    script: &Script,
+    deleted_rows: &mut Tables,
+) -> Result<()> {
+    let mut transaction = replica.begin_write(&WriteOptions::default())?;
+    let (mut previous, mut is_rolled_back) = (read_replica(replica)?, false);
+    for statement in &script.statements {
+        transaction.run_statement(statement, &[])?;
+        is_rolled_back ^= ["SAVEPOINT", "RELEASE"].iter().any(|it| statement.sql.starts_with(it));
+        if !is_rolled_back {
+            let tables = read_tables(|sql| Ok(transaction.execute(sql, &[])?.rows))?;
+            for (key, row) in previous.into_iter().filter(|(key, _)| !tables.contains_key(key)) {
+                deleted_rows.entry(key).or_insert(row);
+            }
+            previous = tables;
+        }
+    }
+    Ok(())
+}
+
 /// Returns the table and tag of `row`. The code of a part starts with its tag.
 fn find_row_key(row: &RowConflict, rowids: &ShownRowids) -> RowKey {
     let table = TABLE_COLUMNS.iter().find(|(table, _)| *table == row.table).unwrap().0;
@@ -147,12 +161,14 @@ impl<M: Machine> ResolvingWriter<M> {
         read_replica(device.get_replica()).expect("the volume is resident")
     }
 
-    /// Queues some writes on `device`. Returns its rows after them, and every rowid that it has shown.
+    /// Queues some writes on `device`. Returns its rows after them, those that they have deleted, and
+    /// every rowid that it has shown.
     fn queue_writes(
         device: &mut Device<M>,
         write_count: &mut usize,
         may_change_keys: bool,
-    ) -> (Tables, ShownRowids) {
+    ) -> (Tables, Tables, ShownRowids) {
+        let mut deleted_rows = Tables::new();
         let (mut tables, mut rowids) = (Self::download_head(device), read_rowids(device));
         for _ in 0..device.random.random_range(1..=MAX_WRITE_COUNT) {
             *write_count += 1;
@@ -169,14 +185,14 @@ impl<M: Machine> ResolvingWriter<M> {
                 transaction_id,
                 ..WriteOptions::default().with_mode(WriteMode::Checked)
             };
-            device
-                .get_replica()
-                .execute_script(&write.render_script(&rowids), &options)
+            let (replica, script) = (device.get_replica(), write.render_script(&rowids));
+            collect_deleted_rows(replica, &script, &mut deleted_rows)
+                .and_then(|()| replica.execute_script(&script, &options))
                 .expect("the write is valid");
             tables = read_replica(device.get_replica()).expect("the volume is resident");
             rowids.extend(read_rowids(device));
         }
-        (tables, rowids)
+        (tables, deleted_rows, rowids)
     }
 
     fn draw_resolutions(&mut self, conflict: &WriteConflict) -> Vec<Resolution> {
@@ -197,11 +213,12 @@ impl<M: Machine> ResolvingWriter<M> {
     /// Lets both devices write on one snapshot, resolves the conflicts, and compares the result.
     pub fn run_round(&mut self) {
         let base = Self::download_head(&mut self.device);
-        let (mine, rowids) = Self::queue_writes(&mut self.device, &mut self.write_count, true);
-        let (theirs, _) = Self::queue_writes(&mut self.rival, &mut self.write_count, false);
+        let (mine, deleted_rows, rowids) =
+            Self::queue_writes(&mut self.device, &mut self.write_count, true);
+        let (theirs, ..) = Self::queue_writes(&mut self.rival, &mut self.write_count, false);
         assert_eq!(self.rival.send_outbox().refused, [], "P8: nothing has changed");
         let (chosen_values, listed_rows) = Default::default();
-        let mut merge = Merge { base, mine, theirs, chosen_values, listed_rows };
+        let mut merge = Merge { base, mine, theirs, deleted_rows, chosen_values, listed_rows };
         for resolution_count in 0.. {
             self.device.send_outbox();
             let conflicts = self.device.repeat_until_success(|it| it.list_conflicts());
@@ -225,7 +242,7 @@ impl<M: Machine> ResolvingWriter<M> {
             self.device.count_event("merged_blocked_writes", conflict.blocked_ids.len() as u64);
         }
         let found = Self::download_head(&mut self.rival);
-        let differences = format_differences(&found, &merge.build_result(&found));
+        let differences = format_differences(&found, &merge.build_result());
         assert!(differences.is_empty(), "P8: after the resolutions, {differences:?}");
         for (tag, rowid) in read_rowids(&self.rival) {
             assert!(
