@@ -296,8 +296,7 @@ impl Device {
         if self.task_sequence.is_some() || self.is_offline || self.resume_time.is_some() {
             return None;
         }
-        let delays_move = self.needs_successors() && self.syncs.iterate_received().next().is_some();
-        let task = match std::mem::take(&mut self.needs_recording_task) || delays_move {
+        let task = match std::mem::take(&mut self.needs_recording_task) || self.needs_successors() {
             true => Task::RecordWrites,
             false => self.start_pin_trace()?,
         };

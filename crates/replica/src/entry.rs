@@ -126,6 +126,9 @@ pub struct OutboxEntry {
     /// The queries of its token, without their results, until its successor is known.
     #[serde(with = "version2::added_field")]
     pub(crate) pending_query_keys: Vec<u64>,
+    /// Whether its token lacks a successor that was pending at its submission.
+    #[serde(with = "version2::added_field")]
+    pub(crate) has_stale_token: bool,
     /// Whether a run on the device that was to find its keys has failed.
     #[serde(with = "version2::added_field")]
     pub(crate) has_failed_locally: bool,
@@ -180,6 +183,7 @@ impl OutboxEntry {
             shown_rows: Vec::new(),
             token_keys: Vec::new(),
             pending_query_keys: Vec::new(),
+            has_stale_token: false,
             has_failed_locally: false,
             footprint: Footprint::default(),
             stored_script: None,

@@ -29,6 +29,9 @@ pub(crate) struct Successor {
     /// Identifies the query with its expectation before the write.
     previous_digest: Digest,
     expectation: lazypage_core::script::Expectation,
+    /// Identifies the query with `expectation`.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    next_digest: Option<Digest>,
 }
 
 /// Oldest first.
@@ -38,7 +41,16 @@ pub(crate) struct Successors(VecDeque<Successor>);
 impl Successors {
     pub fn add_successor(&mut self, successor: Successor) {
         self.0.push_back(successor);
-        self.0.drain(..self.0.len().saturating_sub(MAX_SUCCESSOR_COUNT));
+        while self.0.len() > MAX_SUCCESSOR_COUNT
+            && let Some(oldest) = self.0.pop_front()
+        {
+            // The application still has the first token of a chain that it continues.
+            if let Some(next) =
+                self.0.iter_mut().find(|it| Some(it.previous_digest) == oldest.next_digest)
+            {
+                next.previous_digest = oldest.previous_digest;
+            }
+        }
     }
 
     pub fn has_write(&self, id: TransactionId) -> bool {
@@ -92,7 +104,12 @@ fn list_successor_changes(
         let mut next = previous.clone();
         next.statement.expect = Some(expectation.clone());
         let [previous_digest, next_digest] = [previous, &next].map(compute_query_digest);
-        let change = Change::TokenSucceeded(Successor { id, previous_digest, expectation });
+        let change = Change::TokenSucceeded(Successor {
+            id,
+            previous_digest,
+            expectation,
+            next_digest: Some(next_digest),
+        });
         (previous_digest != next_digest).then_some((change, convert_to_key(next_digest)))
     })
 }
@@ -143,12 +160,12 @@ impl ReplicaState {
     /// Returns whether a queued entry after `sequence` may need the pending successor of another.
     pub(crate) fn has_stale_token_after(&self, sequence: u64) -> bool {
         let entries = &self.ledger.entries;
-        let later = entries.get_index().without_successor.iter().skip(1).rev();
+        let later = entries.get_index().without_successor.iter().rev();
         self.get_snapshot().is_some()
             && entries
                 .select_entries(later)
                 .take_while(|it| it.sequence > sequence)
-                .any(|it| it.is_queued())
+                .any(|it| it.is_queued() && it.has_stale_token)
     }
 
     /// Returns the changes that store the successor of the new `entry`, or marks that as pending.
@@ -161,12 +178,18 @@ impl ReplicaState {
             return entry.set_successor(token, successor);
         }
         entry.pending_query_keys = token.map(list_query_keys).unwrap_or_default();
+        // A retry keeps its token. For a new write, another thread may have stored successors meanwhile.
+        entry.has_stale_token = false;
+        if let Some(token) = token.filter(|_| !entry.is_retry) {
+            entry.has_stale_token = self.has_pending_successor(token, u64::MAX)
+                || self.rebase_read_token(token.clone()) != *token;
+        }
         Vec::new()
     }
 
     /// Gives `script`, which is that of `id`, the successors that were pending at its submission.
     pub fn rebase_queued_token(&mut self, id: TransactionId, script: &mut Arc<Script>) {
-        let entry = self.find_entry(id).filter(|entry| entry.is_queued());
+        let entry = self.find_entry(id).filter(|entry| entry.is_queued() && entry.has_stale_token);
         let Some((entry, token)) = entry.zip(script.based_on.as_ref()) else { return };
         let rebased = self.rebase_token_before(entry.sequence, token.clone());
         if rebased != *token {

@@ -229,7 +229,20 @@ impl Replica {
             view = self.engine.open_view()?;
         }
         let mut session = self.open_write_session(view, attempt, may_fetch)?;
-        let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
+        let execution = match self.run_with_free_rowids(&mut session, script, attempt) {
+            // The replica does not move until a run has given the successor of its token.
+            Err(error)
+                if error.kind == ErrorKind::NotResident
+                    && attempt.is_online
+                    && !may_fetch
+                    && script.based_on.is_some() =>
+            {
+                session = self.open_write_session(session.get_view().clone(), attempt, true)?;
+                let result = self.run_with_free_rowids(&mut session, script, attempt);
+                result.map_err(|cause| if cause.is_from_page_source { error } else { cause })
+            }
+            result => result,
+        }?;
         if attempt.is_online && session.get_omission() >= Omission::Checks {
             attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));
         }

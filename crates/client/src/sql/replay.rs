@@ -266,7 +266,14 @@ impl Session {
         let view = &mut self.get_reader().view;
         view.base = None;
         view.progress.add_entry(entry, is_included);
-        self.complete_successor(entry, script.as_deref().filter(|_| is_included), is_recording)
+        match script {
+            Some(script) if is_recording && !is_included => self.predict_successor(entry, &script),
+            script => self.complete_successor(
+                entry,
+                script.as_deref().filter(|_| is_included),
+                is_recording,
+            ),
+        }
     }
 
     /// Returns whether the write has run.

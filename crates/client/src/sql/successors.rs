@@ -7,7 +7,7 @@ use lazypage_core::{
     script::{ConflictKind, ReadToken, Script, Statement, TokenQuery},
 };
 use lazypage_replica::OutboxEntry;
-use lazypage_script::is_terminal_error;
+use lazypage_script::{RunMode, RunOptions, is_terminal_error};
 
 use super::{read::create_read_options, session::Session};
 use crate::engine::Engine;
@@ -60,6 +60,26 @@ impl Session {
             Ok(TokenQuery { statement: Statement { expect, ..statement }, ..query.clone() })
         };
         Ok(ReadToken { queries: token.queries.iter().map(repeat_query).collect::<Result<_>>()? })
+    }
+
+    /// Like [`Self::complete_successor`], for a write that fails on the device and may commit on a
+    /// newer snapshot. It runs on a copy of the view, without its guards and expectations.
+    pub(super) fn predict_successor(&mut self, entry: &OutboxEntry, script: &Script) -> Result<()> {
+        if !entry.lacks_successor() || self.has_exceeded_limits {
+            return self.complete_successor(entry, None, true);
+        }
+        let mut unguarded = script.clone();
+        unguarded.statements.iter_mut().for_each(|it| (it.expect, it.optional) = (None, true));
+        let reader = self.get_reader();
+        let mut copy = Self::open(&reader.engine, reader.view.clone(), reader.may_fetch)?;
+        let options = RunOptions { is_bounded: true, discard_rows: true, ..RunMode::Replay.into() };
+        match copy.run_script(&Arc::new(unguarded), options) {
+            Err(error) if is_terminal_error(&error) => self.complete_successor(entry, None, true),
+            result => {
+                copy.apply_changes(result?.changes.as_ref())?;
+                copy.complete_successor(entry, Some(script), true)
+            }
+        }
     }
 
     /// Stores the successor of `entry`, which is the last of the view, if it is pending. `script` is
