@@ -129,6 +129,9 @@ pub struct OutboxEntry {
     /// Whether its token lacks a successor that was pending at its submission.
     #[serde(with = "version2::added_field")]
     pub(crate) has_stale_token: bool,
+    /// Whether release 0.1.0 has queued it.
+    #[serde(with = "version2::added_field")]
+    pub(crate) is_converted: bool,
     /// Whether a run on the device that was to find its keys has failed.
     #[serde(with = "version2::added_field")]
     pub(crate) has_failed_locally: bool,
@@ -184,6 +187,7 @@ impl OutboxEntry {
             token_keys: Vec::new(),
             pending_query_keys: Vec::new(),
             has_stale_token: false,
+            is_converted: false,
             has_failed_locally: false,
             footprint: Footprint::default(),
             stored_script: None,
@@ -249,6 +253,15 @@ impl OutboxEntry {
     /// Returns the snapshot that its pages make, if it has any.
     pub fn derive_own_snapshot(&self) -> Option<SnapshotId> {
         Some(self.pages.as_ref()?.derive_snapshot(self.get_id()))
+    }
+
+    /// Returns whether the conversion has decided if it requires `earlier`, which has provisional rowids.
+    pub(crate) fn has_converted_requirement(&self, earlier: &Self) -> bool {
+        self.is_converted
+            && earlier.is_converted
+            && earlier.void_rowid.is_some()
+            && !earlier.is_retry
+            && earlier.pages.is_none()
     }
 
     /// Returns whether its footprint has everything that it writes and uses.

@@ -2,7 +2,8 @@
 //!
 //! That release gave a queued insert a provisional rowid, which the server could replace. Every
 //! write keeps its id and digest, so the server answers one that it has already decided.
-//! - A write whose provisional rowid the application saw is cancelled, and so is one that names it.
+//! - A `checked` write whose provisional rowid the application saw commits with it, or is refused.
+//!   Any other such write is cancelled, and so is one that names its rowid.
 //! - Any other is recorded again with final rowids, and is refused unless that run reproduces its old
 //!   expectations.
 
@@ -14,7 +15,7 @@ use std::{
 
 use lazypage_core::{
     Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error,
-    script::{self, TimeZone},
+    script::{self, RowidSource, TimeZone},
     version1::{Error, RowidGuard, RowidRange, Script, Value},
     version2::Layout,
     wire::{SnapshotInfo, WriteRef},
@@ -113,6 +114,7 @@ struct RowidUse {
     inserted_ranges: Vec<RowidRange>,
     /// The committed rows among them. That release counted an update of a full-text row as an insert.
     updated_rows: Vec<(String, i64)>,
+    is_recorded: bool,
 }
 
 type RowidUses = BTreeMap<TransactionId, RowidUse>;
@@ -143,6 +145,20 @@ fn list_updated_rows(script: &Script) -> Vec<(String, i64)> {
     updated_rows
 }
 
+/// Makes `script` commit only with the rowids that it has shown, and on the rows that it has named.
+fn keep_rowids(script: &mut script::Script, own: &RowidUse) {
+    let mut named_rows = BTreeSet::new();
+    for guard in own.guards.iter().filter(|it| named_rows.insert((&it.table, it.rowid))) {
+        script.based_on.get_or_insert_default().queries.push(guard.clone().into());
+    }
+    let expectations = script.statements.iter_mut().flat_map(|statement| &mut statement.expect);
+    let mut digests = expectations.flat_map(|it| &mut it.version1_digests);
+    if let Some(last) = digests.rfind(|it| !it.tables.is_empty() && !own.seen_ranges.is_empty()) {
+        last.inserted_ranges.clone_from(&own.inserted_ranges);
+        script.rowids = RowidSource::Native;
+    }
+}
+
 /// Marks each uncommitted entry that has shown a provisional rowid, or that may name one. It examines
 /// all earlier entries, since that release did not store a requirement that another one implied.
 fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
@@ -152,6 +168,9 @@ fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
     let (mut seen_ranges, mut inserted_ranges) = (Vec::new(), Vec::<&RowidRange>::new());
     let mut updated_rows = BTreeSet::new();
     let (mut has_derived_values, mut has_raw_pages) = (false, false);
+    // The rowids that no write keeps, whether one was shown, and the last entry that keeps its own.
+    let (mut lost_ranges, mut has_lost_rowid, mut keeper) =
+        (Vec::<&RowidRange>::new(), false, None);
     for (id, script, has_pages) in scripts {
         let Some((script, own)) = script.zip(uses.get(&id)) else {
             has_raw_pages |= has_pages;
@@ -172,14 +191,37 @@ fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
         // Nothing says which rowids raw pages have. They keep them if they commit, and block this
         // write if they do not, so only force has to be ruled out.
         let may_name_rowid = has_raw_pages && !collect_integers(&script, 0).is_empty();
-        let is_cancelled = !has_pages && (names_rowid || !own.seen_ranges.is_empty());
-        content.entries.update_entry(id, |entry| {
-            entry.void_rowid = ((names_rowid || may_name_rowid).then_some(VoidRowid::Reassignable))
-                .or((!own.seen_ranges.is_empty()).then_some(VoidRowid::Unused));
-            if is_cancelled {
-                cancel_converted_entry(entry, "it has a provisional rowid that was shown");
-            }
-        });
+        let uses_rowid = names_rowid || !own.seen_ranges.is_empty();
+        let is_lost = |table: &String| lost_ranges.iter().any(|it| it.table == *table);
+        let mut is_kept = uses_rowid
+            && !has_lost_rowid
+            && !has_raw_pages
+            && !has_pages
+            && !own.has_failing_guard
+            && own.is_recorded
+            && !own.guards.iter().any(|guard| is_lost(&guard.table))
+            && !own.seen_ranges.iter().any(|range| is_lost(&range.table));
+        let Some(mut entry) = content.entries.find_entry(id).cloned() else { continue };
+        entry.void_rowid = ((names_rowid || may_name_rowid).then_some(VoidRowid::Reassignable))
+            .or((!own.seen_ranges.is_empty()).then_some(VoidRowid::Unused));
+        let mut script = Arc::unwrap_or_clone(script);
+        keep_rowids(&mut script, own);
+        let is_native = script.rowids == RowidSource::Native;
+        is_kept &= entry.is_queued()
+            && (own.seen_ranges.is_empty() || (is_native && entry.mode == WriteMode::Checked));
+        if is_kept {
+            entry.set_script(Arc::new(script));
+            entry.requirements.add_sequences(entry.sequence, keeper);
+        } else if uses_rowid && !has_pages {
+            cancel_converted_entry(&mut entry, "it has a provisional rowid that was shown");
+        }
+        match is_kept && is_native {
+            true => keeper = Some(entry.sequence),
+            false => lost_ranges.extend(&own.inserted_ranges),
+        }
+        // A write that was sent before its rowid was shown may have committed with another.
+        has_lost_rowid |= !own.seen_ranges.is_empty() && (!is_kept || entry.is_sent);
+        content.entries.insert_entry(entry);
         seen_ranges.extend(own.seen_ranges.iter().cloned());
         updated_rows.extend(own.updated_rows.iter().cloned());
         inserted_ranges.extend(&own.inserted_ranges);
@@ -207,7 +249,7 @@ fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) 
     let earlier = required.map(|it| it.sequence).filter(|&it| it < converted.sequence);
     converted.requirements.add_sequences(converted.sequence, earlier);
     (converted.is_sent, converted.is_reported) = (entry.is_sent, entry.is_reported);
-    converted.state = entry.state.into();
+    (converted.state, converted.is_converted) = (entry.state.into(), true);
     if let Some(script) = entry.script {
         let rowid_use = RowidUse {
             seen_ranges: script.rowids.pinned.clone(),
@@ -216,6 +258,7 @@ fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) 
             guards: script.statements.iter().flat_map(|it| it.rowid_guards.clone()).collect(),
             inserted_ranges: script.rowids.inserted.clone(),
             updated_rows: list_updated_rows(&script),
+            is_recorded: entry.is_recorded,
         };
         uses.insert(entry.reference.id, rowid_use);
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;

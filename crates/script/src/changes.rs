@@ -190,7 +190,7 @@ impl ChangeTracker {
         }
         self.effects.iter_mut().for_each(|effects| effects.add_native_rowid(root_page, rowid));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
-            recorder.add_native_rowid(root_page, rowid);
+            recorder.add_native_rowid(root_page, rowid, self.version1.is_some());
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use lazypage_core::script::{Script, Statement, TableExpectation};
-use lazypage_core::version1::TableDigest;
+use lazypage_core::version1::{TableDigest, TableDigests};
 
 use crate::catalog::CATALOG_NAME;
 use crate::changes::RowEvent;
@@ -26,14 +26,16 @@ struct FoundDigest {
 pub struct Version1Comparison {
     /// The root page and rowid of each row that it has inserted.
     inserted_rows: HashSet<(u32, i64)>,
+    /// The lowest and highest of those rowids, by table.
+    inserted_ranges: BTreeMap<String, (i64, i64)>,
     /// Of the running statement.
-    expected: Option<Vec<TableDigest>>,
+    expected: Option<TableDigests>,
     /// By the name in `expected`, or else by the table's own.
     found: BTreeMap<String, FoundDigest>,
 }
 
-fn get_digests(statement: &Statement) -> Option<&Vec<TableDigest>> {
-    Some(&statement.expect.as_ref()?.version1_digests.as_ref()?.tables)
+fn get_digests(statement: &Statement) -> Option<&TableDigests> {
+    statement.expect.as_ref()?.version1_digests.as_ref()
 }
 
 impl Version1Comparison {
@@ -54,7 +56,7 @@ impl Version1Comparison {
             return;
         }
         let default = TableDigest { table: table.name.clone(), ..TableDigest::default() };
-        let mut row_tables = expected.iter().take_while(|it| it.table != CATALOG_NAME);
+        let mut row_tables = expected.tables.iter().take_while(|it| it.table != CATALOG_NAME);
         let expected = row_tables
             .find(|it| it.table == table.name || it.table == table.owner)
             .unwrap_or(&default);
@@ -69,6 +71,11 @@ impl Version1Comparison {
         if let (None, Some(new)) = (old, new) {
             self.inserted_rows.insert((table.root_page, new.rowid));
             found.insert_count += 1;
+            let range = self
+                .inserted_ranges
+                .entry(expected.table.clone())
+                .or_insert((new.rowid, new.rowid));
+            *range = (range.0.min(new.rowid), range.1.max(new.rowid));
         }
         let hash_rowid = |rowid, seed| {
             let is_stable = table.has_rowid
@@ -100,7 +107,13 @@ impl Version1Comparison {
     /// Returns a table whose changes differ. `tables` is the statement's current recording, whose
     /// digests of a schema change are still those of that release.
     pub fn find_differing_table(&self, tables: &[TableExpectation]) -> Option<String> {
-        let expected = self.expected.as_ref()?;
+        let TableDigests { tables: expected, inserted_ranges } = self.expected.as_ref()?;
+        let mut ranges = inserted_ranges.iter();
+        if let Some(range) =
+            ranges.find(|it| self.inserted_ranges.get(&it.table) != Some(&(it.first, it.last)))
+        {
+            return Some(range.table.clone());
+        }
         let row_table_count = expected.iter().take_while(|it| it.table != CATALOG_NAME).count();
         let (row_tables, schema_tables) = expected.split_at(row_table_count);
         let found_rows = self.found.iter().map(|(table, it)| (table, it.digest)).collect();

@@ -104,8 +104,9 @@ impl WriteSetRecorder {
 
     /// Notes that SQLite's own rule has chosen a row's key. If the write is refused, another row will
     /// get that key. No value shows whether a later write refers to it, so all depend on this one.
-    pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
-        self.written_keys.push(VOLUME_KEY);
+    /// With `is_converted`, release 0.1.0 has stored which do.
+    pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64, is_converted: bool) {
+        self.written_keys.extend((!is_converted).then_some(VOLUME_KEY));
         self.native_rowids.insert(root_page, rowid);
     }
 

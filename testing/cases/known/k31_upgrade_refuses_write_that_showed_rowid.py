@@ -1,5 +1,6 @@
-"""Input: offline under release 0.1.0, an INSERT returns its provisional rowid. Servers and device
-are upgraded, and the device syncs. No other device writes.
+"""Input: offline under release 0.1.0, an INSERT returns its provisional rowid, after one into the
+same table whose rowid nothing has shown. Servers and device are upgraded, and the device syncs.
+No other device writes.
 Expected: (F4, K31) the write commits.
 Fault: the upgrade refuses it.
 """
@@ -20,6 +21,7 @@ with client.open_replica(volume, directory) as device:
     device.execute("CREATE TABLE tag(id INTEGER PRIMARY KEY, name)")
     device.query("PRAGMA integrity_check")
     device.set_offline(True)
+    device.execute("INSERT INTO tag(name) VALUES ('unshown')", mode="checked")
     device.execute(f"INSERT INTO tag(name) VALUES ('a') {suffix}", mode="checked")
 """
 SQL_SUFFIXES = {"control": "", "returned_rowid": "RETURNING id"}
@@ -33,5 +35,5 @@ for volume in SQL_SUFFIXES:
     with lazypage.Client().open_replica(volume, deployment.directory / volume) as replica:
         refusals = upload_outbox(replica)
     rows = deployment.run_sql(volume, "SELECT name FROM tag")
-    check_result(volume, rows == [["a"]], (rows, refusals))
+    check_result(volume, rows == [["unshown"], ["a"]], (rows, refusals))
 exit_with_status()

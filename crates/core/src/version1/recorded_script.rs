@@ -65,6 +65,9 @@ pub struct TableExpectation {
 pub struct TableDigests {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub tables: Vec<TableDigest>,
+    /// The rowids that the transaction must have inserted by the end of the statement.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub inserted_ranges: Vec<RowidRange>,
 }
 
 /// The changes of one statement to one table.
@@ -159,8 +162,10 @@ impl From<Expectation> for script::Expectation {
                 digest: u64::from_le_bytes(table.digest),
             }
         };
-        let version1_digests =
-            Some(TableDigests { tables: tables.into_iter().map(convert_table).collect() });
+        let version1_digests = Some(TableDigests {
+            tables: tables.into_iter().map(convert_table).collect(),
+            inserted_ranges: Vec::new(),
+        });
         Self {
             result: result.map(Into::into),
             version1_digests,
@@ -183,6 +188,19 @@ impl From<ResultExpectation> for script::ResultExpectation {
             columns,
             digest,
             sample: sample.map(|rows| Box::new(rows.into())),
+            ..Self::default()
+        }
+    }
+}
+
+impl From<RowidGuard> for script::TokenQuery {
+    fn from(RowidGuard { table, rowid, expected }: RowidGuard) -> Self {
+        let table = table.replace('"', "\"\"");
+        let sql = format!("SELECT * FROM main.\"{table}\" WHERE _rowid_ = {rowid}");
+        let expect =
+            Some(script::Expectation { result: Some(expected.into()), ..Default::default() });
+        Self {
+            statement: script::Statement { expect, ..script::Statement::new(sql) },
             ..Self::default()
         }
     }

@@ -91,7 +91,8 @@ impl ReplicaState {
             || (entry.has_keys() && index.keyless.range(..entry.sequence).next().is_none());
         let is_visible = |sequence| {
             let earlier = entries.get_entry(sequence);
-            earlier.is_queued() || seen_ids.contains(&earlier.get_id())
+            (earlier.is_queued() || seen_ids.contains(&earlier.get_id()))
+                && !entry.has_converted_requirement(earlier)
         };
         let footprint = (&entry.footprint, &used_keys[..]);
         let required = index.dependencies.find_requirements(entry.sequence, footprint, is_visible);

@@ -84,7 +84,10 @@ impl ReplicaState {
         let later = self.iterate_live_entries_after(cause.sequence).filter(|it| it.is_queued());
         for entry in later.take_while(|entry| entry.sequence <= last_sequence) {
             if !entry.requirements.iterate_sequences().any(|it| causes.contains(&it)) {
-                if entry.footprint.has_final_requirements || !is_dependent(&writes, entry) {
+                if entry.footprint.has_final_requirements
+                    || entry.has_converted_requirement(cause)
+                    || !is_dependent(&writes, entry)
+                {
                     continue;
                 }
                 dependents.insert(entry.sequence);
