@@ -1,6 +1,6 @@
 # K31: The upgrade from 0.1.0 refuses valid queued writes
 
-Status: partly fixed. A write that has shown, names or computes a value from a provisional rowid is still refused.
+Status: partly fixed. A write that has shown a provisional rowid is still refused if it is in `script` mode, or follows an insert into that table whose rowid was not shown.
 
 **Found by:** It was a known issue of release 0.2.0.
 
@@ -11,6 +11,11 @@ moved to a newer snapshot.
 
 **Fix.** It keeps them (see K51). Such a write commits if it reproduces them.
 
-**What remains.** Provisional rowids cannot be kept, since other devices take the same ones.
+A `checked` write that has shown a provisional rowid is recorded with SQLite's own rule, and must reproduce its rowids. It then commits with them, or
+conflicts if another device has taken one, as in 0.1.0. A write that names such a rowid requires it, and its old guards become a read token.
+
+**What remains.** An earlier insert whose rowid was not shown gets a final one, so SQLite's rule no longer gives the shown rowid. A `script`
+write has no expectation that could keep its rowid. Such writes, and those that name their rows, are refused with their SQL.
 
 **Test.** The case `operations/upgrade_keeps_caught_constraint_error`.
+The cases `operations/upgrade_keeps_shown_rowids` and, for what remains, `known/k31_upgrade_refuses_write_that_showed_rowid`.

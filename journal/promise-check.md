@@ -56,8 +56,8 @@ With the fixes of A and B (`a1ac84a`), 960 new `sql` seeds had 123,025 commits a
 `980bc72`), 512 more had none. At the earlier rate, only about two failures were expected in both, so more rare faults in conflicts and own writes are likely.
 
 ## Reading the changes
-The changes since `720551e` to the device, the node and the first flight were read for ways to break P1 to P9, and the changed tests for lost strictness. No test had
-lost any. One gap was found: a conflict was not listed if its write renamed the assigned column (`ca6dc4a`).
+The changes since `720551e` to the device, the node and the first flight were read for ways to break P1 to P9, and the changed tests for lost strictness. That reading
+found none, and was wrong: a later review found five weakened tests, of which `exact-workloads.md` has the SQL checker's. One gap was found: a conflict was not listed if its write renamed the assigned column (`ca6dc4a`).
 
 ## Not covered
 - Real S3, the browser and the mobile bindings. The clients' machine had no power loss; only the simulation drops a device's unsynced writes.
