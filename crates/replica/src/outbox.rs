@@ -259,17 +259,18 @@ impl ReplicaState {
 
     /// Stores `script` as the first recording of `id`. Any later one is ignored.
     pub fn amend_script(&mut self, id: TransactionId, script: Script) {
-        self.store_first_recording(id, script, &[], Vec::new());
+        let _ = self.store_first_recording(id, script, &[], Vec::new());
     }
 
-    /// Like [`Self::amend_script`], for a run whose `shown_rows` a read can return.
+    /// Like [`Self::amend_script`], for a run whose `shown_rows` a read can return. It fails on
+    /// a full disk.
     pub fn store_shown_run(
         &mut self,
         id: TransactionId,
         script: Script,
         shown_rows: Vec<ShownRow>,
-    ) {
-        self.store_first_recording(id, script, &[], shown_rows);
+    ) -> Result<()> {
+        self.store_first_recording(id, script, &[], shown_rows)
     }
 
     /// Like [`Self::amend_script`], for the server's recording of the last request for `id`.
@@ -281,7 +282,7 @@ impl ReplicaState {
         seen_ids: &[TransactionId],
     ) {
         if self.find_entry(id).is_some_and(|entry| !entry.has_obsolete_request) {
-            self.store_first_recording(id, script, seen_ids, Vec::new());
+            let _ = self.store_first_recording(id, script, seen_ids, Vec::new());
         }
     }
 
@@ -291,13 +292,14 @@ impl ReplicaState {
         script: Script,
         seen_ids: &[TransactionId],
         shown_rows: Vec<ShownRow>,
-    ) {
+    ) -> Result<()> {
         let is_amendable = |entry: &&OutboxEntry| !entry.is_recorded && entry.has_script();
-        let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else { return };
+        let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else {
+            return Ok(());
+        };
         (entry.is_recorded, self.has_new_keys) = (true, true);
         entry.add_shown_rows(&script, shown_rows);
-        // On a full disk the entry stays unrecorded, and the server records it.
-        self.store_amended_entry(entry, Arc::new(script), seen_ids);
+        self.store_amended_entry(entry, Arc::new(script), seen_ids)
     }
 
     /// Stores the queued `entry` with `script`, which has the same SQL, unless the disk is full.
@@ -306,18 +308,18 @@ impl ReplicaState {
         mut entry: OutboxEntry,
         script: Arc<Script>,
         seen_ids: &[TransactionId],
-    ) {
+    ) -> Result<()> {
         let (id, is_sent) = (entry.get_id(), entry.is_sent);
         entry.set_script(script);
-        if self.complete_entry(&mut entry, seen_ids).is_ok() {
-            entry.is_sent = is_sent;
-            self.block_if_requirement_failed(&mut entry);
-            let is_live = entry.is_live();
-            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
-            if !is_live {
-                self.cancel_dependents(id);
-            }
+        self.complete_entry(&mut entry, seen_ids)?;
+        entry.is_sent = is_sent;
+        self.block_if_requirement_failed(&mut entry);
+        let is_live = entry.is_live();
+        self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        if !is_live {
+            self.cancel_dependents(id);
         }
+        Ok(())
     }
 
     /// Records that a read shows a run of `id`, if that entry has no recording yet.

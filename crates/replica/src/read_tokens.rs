@@ -199,7 +199,7 @@ impl ReplicaState {
                 && let Ok(Some(mut stored)) = self.load_script(entry)
             {
                 Arc::make_mut(&mut stored).based_on.clone_from(&script.based_on);
-                self.store_amended_entry(entry.clone(), stored, &[]);
+                let _ = self.store_amended_entry(entry.clone(), stored, &[]);
             }
         }
     }

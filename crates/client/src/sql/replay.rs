@@ -365,7 +365,7 @@ impl Session {
             let (mut rows, skipped_tables) =
                 (std::mem::take(&mut execution.shown_rows), self.list_skipped_tables());
             rows.retain(|row| !skipped_tables.contains(&row.table));
-            engine.lock().state.store_shown_run(id, recorded, rows);
+            let _ = engine.lock().state.store_shown_run(id, recorded, rows);
         } else if entry.needs_recording()
             && (self.get_omission() < Omission::Writes || has_never_run())
         {
@@ -389,9 +389,13 @@ impl Session {
         match result {
             Ok(execution) => {
                 if let Some(script) = execution.script {
-                    engine.update(|shared| {
+                    let result = engine.update(|shared| {
                         shared.state.store_shown_run(id, script, execution.shown_rows)
                     });
+                    // The server would record it without the writes that no exchange can carry.
+                    if entry.needs_recording() {
+                        result?;
+                    }
                 }
                 self.apply_changes(execution.changes.as_ref()).map(|()| true)
             }
