@@ -113,7 +113,7 @@ impl Replica {
         }
         let identity = engine.lock().state.get_identity();
         engine.lock().state.track_failures(true);
-        let mut script = self.prepare_script(script, attempt);
+        let (original, mut script) = (script, self.prepare_script(script, attempt));
         if attempt.allows_no_change {
             let based_on = script.based_on.take();
             script.clear_expectations();
@@ -126,6 +126,14 @@ impl Replica {
                 return self.submit_execution(session, execution, script, digest, attempt);
             }
             Ok(None) => None,
+            // A sync for this attempt may have stored a pending successor.
+            Err(error)
+                if error.kind == ErrorKind::Conflict
+                    && script.based_on.is_some()
+                    && self.prepare_script(original, attempt).based_on != script.based_on =>
+            {
+                return self.run_statements(original, attempt);
+            }
             Err(error) => Some(error),
         };
         let has_snapshot = engine.lock().state.get_snapshot().is_some();
