@@ -104,6 +104,12 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
         Ok(PooledConnection { pool: self, key, connection: Some(connection) })
     }
 
+    /// Closes the least recently used idle connection. Returns false if there is none.
+    pub fn close_oldest_connection(&self) -> bool {
+        let oldest = self.lock_idle().pop_front();
+        oldest.is_some()
+    }
+
     /// Returns the number of idle connections.
     pub fn count_idle_connections(&self) -> usize {
         self.lock_idle().len()

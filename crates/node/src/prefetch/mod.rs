@@ -143,7 +143,8 @@ async fn trace_scripts(
         };
         match run.await {
             Ok(result) => results.failures.extend(index.map(|it| it as u32).zip(result.err())),
-            Err(Interruption::TraceFull) => return Ok(results),
+            // The device fetches the remaining pages on demand.
+            Err(Interruption::TraceFull | Interruption::NoWorker(_)) => return Ok(results),
             Err(interruption) => return Err(interruption.into()),
         }
     }

@@ -4,21 +4,30 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed};
 
 /// False in every process but a worker, whose allocations then write to no shared memory.
-static IS_LIMITED: AtomicBool = AtomicBool::new(false);
-static REMAINING_BYTES: AtomicIsize = AtomicIsize::new(0);
+static IS_COUNTED: AtomicBool = AtomicBool::new(false);
+static USED_BYTES: AtomicIsize = AtomicIsize::new(0);
+static MAX_USED_BYTES: AtomicIsize = AtomicIsize::new(isize::MAX);
 
 /// Calls `operation`, and aborts the process if its heap grows by more than `max_bytes` meanwhile.
 pub fn limit_heap<T>(max_bytes: usize, operation: impl FnOnce() -> T) -> T {
-    REMAINING_BYTES.store(max_bytes.min(isize::MAX as usize / 2) as isize, Relaxed);
-    IS_LIMITED.store(true, Relaxed);
+    MAX_USED_BYTES.store(get_heap_growth().saturating_add_unsigned(max_bytes), Relaxed);
+    IS_COUNTED.store(true, Relaxed);
     let result = operation();
-    IS_LIMITED.store(false, Relaxed);
+    MAX_USED_BYTES.store(isize::MAX, Relaxed);
     result
+}
+
+/// Returns by how many bytes the heap has grown since the first [`limit_heap`] began.
+pub fn get_heap_growth() -> isize {
+    USED_BYTES.load(Relaxed)
 }
 
 #[inline]
 fn count_growth(byte_count: isize) {
-    if IS_LIMITED.load(Relaxed) && REMAINING_BYTES.fetch_sub(byte_count, Relaxed) < byte_count {
+    if IS_COUNTED.load(Relaxed)
+        && USED_BYTES.fetch_add(byte_count, Relaxed).saturating_add(byte_count)
+            > MAX_USED_BYTES.load(Relaxed)
+    {
         std::process::abort();
     }
 }

@@ -37,6 +37,8 @@ pub enum Interruption {
     LimitReached,
     /// The trace has as many pages as it may.
     TraceFull,
+    /// No process can be started.
+    NoWorker(Error),
     /// The server or its data is at fault.
     Fault(Error),
 }
@@ -50,7 +52,7 @@ impl From<Error> for Interruption {
 impl From<Interruption> for Error {
     fn from(interruption: Interruption) -> Self {
         match interruption {
-            Interruption::Fault(error) => error,
+            Interruption::Fault(error) | Interruption::NoWorker(error) => error,
             other => error!(Internal, "a script was interrupted: {other:?}"),
         }
     }
@@ -130,7 +132,8 @@ impl InlineRunner {
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
         let job = create_job(&self.pages, script, &options, FATAL_CPU_TIME);
-        let mut worker = InlineWorker::acquire(job.volume_id, previous.as_ref())?;
+        let mut worker = InlineWorker::acquire(job.volume_id, previous.as_ref())
+            .map_err(Interruption::NoWorker)?;
         let previous_id = previous.map(|id| *id);
         let kept_ids = worker.list_kept_connections();
         let connection_id = **self.connection.insert(worker.create_connection_id());

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::{
     ScriptResult,
-    heap_limit::limit_heap,
+    heap_limit::{get_heap_growth, limit_heap},
     inline::MAX_CPU_TIME,
     inline_pool::IDLE_CONNECTION_COUNT,
     protocol::{InlineJob, NodeMessage, WorkerEvent},
@@ -24,6 +24,8 @@ use super::{
 
 /// The process aborts if one script makes its heap grow by more.
 const FATAL_HEAP_BYTES: usize = 32 << 20;
+/// Between two jobs, connections are closed until they hold no more than this.
+const MAX_RETAINED_BYTES: isize = 32 << 20;
 
 /// By [`InlineJob::connection_id`]. A dropped one returns to its pool.
 type KeptConnections<'a> = BTreeMap<u64, PooledConnection<'a, RemoteSource>>;
@@ -44,7 +46,12 @@ pub fn serve_inline_jobs(channel: &Arc<Mutex<Channel>>) -> Result<std::convert::
         });
         replace_cpu_timer(Default::default());
         let cpu_time = read_thread_cpu_time().unwrap_or_default().saturating_sub(initial_time);
+        // A script that ends with a long call was not interrupted, but must earn its penalty too.
+        let result = result.filter(|_| cpu_time <= MAX_CPU_TIME);
         channel.lock().send_event(WorkerEvent::FinishedInline { result, cpu_time })?;
+        while get_heap_growth() > MAX_RETAINED_BYTES
+            && (pool.close_oldest_connection() || kept_connections.pop_first().is_some())
+        {}
     }
 }
 

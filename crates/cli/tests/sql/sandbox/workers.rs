@@ -262,6 +262,10 @@ fn endless_scripts_do_not_hold_up_another_volume() {
     // Together these take 200 s of CPU time, which is longer than any call below waits.
     let endless = format!("{}; {ENDLESS_SERIES} SELECT count(*) FROM n", format_increment(1));
     let connection = Connection::open(&slow_volume);
+    let Outcome::Refused(error) = connection.decide_script(&endless) else {
+        panic!("it has ended")
+    };
+    assert_eq!(error.kind, ErrorKind::LimitExceeded);
     for volume in &other_volumes {
         let _calls =
             Vec::from_iter((0..100).map(|_| connection.start_call(create_write(&endless))));
