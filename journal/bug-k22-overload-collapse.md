@@ -1,6 +1,28 @@
 # K22: overload collapses
 
-Status: open
+Status: open. It is reproduced, and an attempt in the model failed
 
 Found by the developers' load runs ([overload.md](overload.md)): at twice the morning's load there are fewer commits
-than at normal load. It has not been traced, and has no test.
+than at normal load.
+
+**Trace.** `overload.toml` with cold devices and 100 smaller databases at scale 1, on one node and its store, confined to one core.
+Development builds ran once each, on a machine with a load of 150 to 220, so other work shared that core.
+
+| Offered wakes/s | Completed in 30 s | Node's CPU time for a write | Queueing delay | Unresolved | The load tool's lag, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 45 | 1,350 of 1,350 | 3.8 ms | up to 0.01 s | 0 | 5 ms |
+| 82 | 1,190 | 4.7 ms | up to 0.55 s | 0 | 0.6 s |
+| 180 | 380 | 8.7 ms | up to 0.73 s | 394 | 1.5 s |
+
+The core was never idle, and the wakes after each burst all completed. The lag makes the last two rows rough. At 180
+wakes/s the node admitted several times more wakes than finished. The likely cause is that most admitted connections are
+retries whose wake has little time left, and each of its six requests then waits in the queue. Refusal with idle cores
+could not be tried, since the machine had none.
+
+**Attempt.** In the model, admitting first attempts before retries raised goodput by at most 5 points, and did not pass
+the recovery test ([T1](bug-t1-recovery-at-high-base-load.md)). It would also starve a device that was refused once.
+
+The load tool's warm-up now repeats a sync that gets `Overloaded`.
+
+**Test.** Only `node_recovers_at_a_base_load_of_70_percent`, which is expected to fail. The collapse of real processes has
+no deterministic test.

@@ -51,3 +51,12 @@ So one volume's highest rate about halves, and is still twice the brief's 400. E
 
 **Tests.** `short_script_commits_once_although_its_process_dies_or_hangs`, `single_calls_that_would_take_minutes_are_refused`,
 `endless_scripts_do_not_hold_up_another_volume`.
+
+**Review.** A model tester of this change found three faults, all fixed. The workers' connections took 2.1 GB on four
+cores; each now keeps 32 MiB (`servers/inline_workers_exceed_memory_budget`). A read failed if no process could be
+started; its device now fetches pages on demand (`servers/read_fails_without_inline_worker`). One call of 10 to 50 ms
+succeeded without a penalty, and slowed other volumes tenfold; such a result is now discarded. Its case passes, but
+compares latencies, and so is not in the suite.
+
+The nesting test passes on eleven stack sizes from 256 KiB to 2 MiB. Its two earlier overflows did not recur, and
+were probably those of the follow-up above.
