@@ -5,19 +5,19 @@ pub mod leases;
 pub mod network;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lazypage_client::Platform;
 use lazypage_core::Access;
-use lazypage_sql_checker::{Files, Hardware, Machine};
+use lazypage_sql_checker::{FaultyMachine, Files, Hardware, Machine};
 use parking_lot::Mutex;
 use rand::{random, random_bool, random_range};
 use tokio::sync::Notify;
 
 use self::{disk::Disk, network::DeviceTransport};
 use crate::clock::{START_UNIX_TIME, get_elapsed_time};
-use crate::keys::issue_token;
+use crate::keys::{issue_expired_token, issue_token};
 use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::World;
 
@@ -28,6 +28,7 @@ const DAY_MS: i64 = 24 * 60 * 60 * 1000;
 pub struct Power {
     /// If set, the power fails after this many more disk operations and messages.
     remaining_step_count: Mutex<Option<u32>>,
+    is_disk_full: AtomicBool,
 }
 
 impl Power {
@@ -135,5 +136,18 @@ impl Machine for SimulatedMachine {
 
     fn sleep(&self, duration: Duration) {
         suspend_thread(&Arc::default(), duration);
+    }
+}
+
+impl FaultyMachine for SimulatedMachine {
+    fn set_disk_full(&mut self, is_full: bool) {
+        self.power.is_disk_full.store(is_full, Relaxed);
+    }
+
+    fn get_token(&self, is_valid: bool) -> String {
+        match is_valid {
+            true => self.token.clone(),
+            false => issue_expired_token(&self.world.directory, self.access),
+        }
     }
 }

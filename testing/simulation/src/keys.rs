@@ -14,7 +14,14 @@ pub fn create_token_key(directory: &Path) {
 }
 
 pub fn issue_token(directory: &Path, device_name: &str, access: Access) -> String {
-    let expiry_unix_s = 2 * START_UNIX_TIME.as_secs();
+    sign_token(directory, device_name, access, 2 * START_UNIX_TIME.as_secs())
+}
+
+pub fn issue_expired_token(directory: &Path, access: Access) -> String {
+    sign_token(directory, "expired", access, START_UNIX_TIME.as_secs() / 2)
+}
+
+fn sign_token(directory: &Path, device_name: &str, access: Access, expiry_unix_s: u64) -> String {
     let claims = Claims::new(device_name, vec![ALL_VOLUMES.into()], access, expiry_unix_s);
     TokenIssuer::load(directory).expect("the key exists").issue_token(&claims).expect("a token")
 }

@@ -72,6 +72,8 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
         "commits_with_read_tokens",
         "commits_of_copied_writes",
         "compared_queries",
+        "compared_dependencies",
+        "compared_named_rows",
         "compared_views_with_own_writes",
         "compared_conflict_rows",
         "compared_resolved_rows",
@@ -104,6 +106,8 @@ fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
         "serial_writes_with_read_tokens",
         "serial_repeated_ids",
         "serial_crashes",
+        "serial_full_disks",
+        "serial_refused_tokens",
     ];
     assert_counters(&report, &names);
 }

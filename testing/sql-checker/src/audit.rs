@@ -1,5 +1,6 @@
 //! Compares each commit of a volume with its write's local run, and with plain SQLite.
 
+mod dependencies;
 mod resolutions;
 mod views;
 
@@ -47,10 +48,12 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     if has_reached_head {
         assert!(observer.snapshots.keys().last() == Some(&logged_lsn), "P1: the log has a gap");
         audit.check_outcomes();
+        audit.check_dependencies();
     }
     let mut previous = None::<PlainDatabase>;
     for (&lsn, pages) in observer.snapshots.range(..=logged_lsn) {
         let database = PlainDatabase::open(pages);
+        database.check_integrity(lsn);
         audit.contents.insert(lsn, database.read_content());
         audit.check_queries(lsn, &database);
         if let Some(previous) = previous.filter(|_| audit.contents.contains_key(&(lsn - 1))) {
@@ -58,10 +61,6 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
             audit.check_commit(lsn, &previous);
         }
         previous = Some(database);
-    }
-    if let Some(last) = previous {
-        let integrity = last.query_rows("PRAGMA integrity_check");
-        assert_eq!(integrity.unwrap().1, [["ok".into()]], "P9: the head is corrupt");
     }
     // A view can show a commit that the observer has missed.
     if has_reached_head {
@@ -152,6 +151,7 @@ impl Audit<'_> {
             assert!(*rows == found, "P8: before LSN {lsn}, the read gives {found:?}: {write:?}");
         }
         compare_with_local_run(write, &changes);
+        self.check_named_rows(lsn, write);
         if is_resolved {
             self.check_resolved_commit(lsn, write, &changes);
         } else {

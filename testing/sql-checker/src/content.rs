@@ -85,6 +85,22 @@ impl Content {
         }
     }
 
+    /// Returns the tag of each row that `changes` alter, or whose rowid they store in a foreign key.
+    pub fn list_named_rows(&self, changes: &Changes) -> Vec<(RowKey, Value)> {
+        const FOREIGN_KEY_INDEX: usize = 1;
+        let find_parent = |(key, (old, new)): (&RowKey, &Change)| {
+            let (_, table) =
+                [("job", "customer"), ("note", "job")].into_iter().find(|it| it.0 == key.0)?;
+            let value @ Value::Integer(rowid) = &new.as_ref()?[FOREIGN_KEY_INDEX] else {
+                return None;
+            };
+            let is_new = old.as_ref().is_none_or(|old| old[FOREIGN_KEY_INDEX] != *value);
+            is_new.then_some((table, RowId::Rowid(*rowid)))
+        };
+        let keys = changes.keys().cloned().chain(changes.iter().filter_map(find_parent));
+        keys.filter_map(|key| Some((key.clone(), self.rows.get(&key)?[0].clone()))).collect()
+    }
+
     pub fn list_rowids(&self, table: &str) -> Vec<i64> {
         let get_rowid = |(name, id): &RowKey| match id {
             RowId::Rowid(rowid) if *name == table => Some(*rowid),

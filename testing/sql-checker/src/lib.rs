@@ -29,6 +29,6 @@ pub use application::Application;
 pub use audit::{audit_observed_commits, audit_workload};
 pub use cluster::{ClusterRun, check_volumes};
 pub use exact::{ResolvingWriter, SingleWriter};
-pub use machine::{Files, Hardware, Machine};
+pub use machine::{FaultyMachine, Files, Hardware, Machine};
 pub use observer::Observer;
 pub use workload::{Coverage, Workload};

@@ -40,6 +40,15 @@ pub trait Machine: Send {
     fn sleep(&self, duration: Duration);
 }
 
+/// A device with the faults that only a simulation can inject.
+pub trait FaultyMachine: Machine {
+    /// While `is_full`, a write that would extend a file fails. The next start ends that.
+    fn set_disk_full(&mut self, is_full: bool);
+
+    /// Returns the device's token, or one that the servers refuse.
+    fn get_token(&self, is_valid: bool) -> String;
+}
+
 pub(crate) fn copy_files(store: &dyn DeviceStore) -> Files {
     let read_file = |name: &str| {
         let file = store.open_file(name)?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use lazypage_client::Value;
+use lazypage_client::{Lsn, Value};
 use parking_lot::Mutex;
 use rusqlite::{Connection, functions::FunctionFlags, types::Value as PlainValue};
 
@@ -94,6 +94,16 @@ impl PlainDatabase {
             .query_map(rusqlite::params_from_iter(texts), convert_row)?
             .collect::<rusqlite::Result<_>>()?;
         Ok((columns, rows))
+    }
+
+    /// Panics if the database, which is the snapshot `lsn`, is corrupt or violates a foreign key.
+    pub fn check_integrity(&self, lsn: Lsn) {
+        let [problems, orphans] = ["integrity_check", "foreign_key_check"]
+            .map(|name| self.query_rows(&format!("PRAGMA {name}")).unwrap().1);
+        assert!(
+            problems == [["ok".into()]] && orphans.is_empty(),
+            "P9: LSN {lsn} has {problems:?}, {orphans:?}"
+        );
     }
 
     pub fn read_content(&self) -> Content {

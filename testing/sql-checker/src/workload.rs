@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lazypage_client::{
-    ConflictToken, Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, WriteMode,
+    ConflictToken, Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, Value, WriteMode,
     WriteOptions,
 };
 use lazypage_core::PageSize;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 
 use crate::{
-    content::{Changes, Content, Row},
+    content::{Changes, Content, Row, RowKey},
     machine::Files,
     plain::build_database_file,
     schema::{Template, generate_schema},
@@ -59,6 +59,10 @@ pub struct Write {
     pub results: Option<Vec<Option<Vec<Row>>>>,
     /// What the write changed in the device's reads, if they were possible before and after it.
     pub local_changes: Option<Changes>,
+    /// The tag of each existing row that those changes alter or newly reference.
+    pub named_rows: Vec<(RowKey, Value)>,
+    /// The writes that were queued without an error when it was submitted.
+    pub seen_writes: Vec<WriteIndex>,
     pub fate: Fate,
 }
 

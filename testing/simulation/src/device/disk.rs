@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use lazypage_client::{DeviceFile, DeviceStore, Result};
 use lazypage_core::error;
@@ -122,6 +123,11 @@ impl DeviceFile for File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.disk.power.is_disk_full.load(Relaxed)
+            && offset + bytes.len() as u64 > self.get_length()?
+        {
+            return Err(error!(Io, "file {}: the disk is full", self.name));
+        }
         self.apply_change(Change::Write(offset as usize, bytes.to_vec()))
     }
 

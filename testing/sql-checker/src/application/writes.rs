@@ -68,6 +68,8 @@ impl<M: Machine> Application<M> {
         if let (Some((_, view)), false) = (&view_before, uses_copy) {
             self.view = view.clone();
         }
+        let queued = self.list_outbox_writes().into_iter().filter(|(_, is_live)| *is_live);
+        let seen_writes = queued.map(|(index, _)| index).collect();
         let write_number = {
             let mut log = self.workload.log.lock();
             log.generated_count += 1;
@@ -99,9 +101,19 @@ impl<M: Machine> Application<M> {
         fate.may_be_dropped |= self.machine.has_crashed();
         self.acknowledged_lsn =
             fate.reported_lsns.iter().copied().fold(self.acknowledged_lsn, u64::max);
-        let (device_index, local_changes) = (self.index, None);
-        let write =
-            Write { id, device_index, mode, statements, based_on, results, local_changes, fate };
+        let (device_index, local_changes, named_rows) = (self.index, None, Vec::new());
+        let write = Write {
+            id,
+            device_index,
+            mode,
+            statements,
+            based_on,
+            results,
+            local_changes,
+            named_rows,
+            seen_writes,
+            fate,
+        };
         tracing::debug!(is_offline, ?write, "submitted");
         let index = self.workload.log.lock().add_write(write);
         self.own_writes.push(index);
@@ -110,7 +122,7 @@ impl<M: Machine> Application<M> {
         let is_withdrawn = outbox.contains(&(index, false));
         let has_blocker = self.may_have_discarded_write
             || outbox.iter().any(|(it, is_live)| *it != index && !is_live);
-        let changes = (view_before.zip(view_after))
+        let changes = (view_before.as_ref().zip(view_after))
             .filter(|(before, after)| before.0 == after.0)
             .map(|(before, after)| before.1.list_changes(&after.1));
         let write = &mut self.workload.log.lock().writes[index];
@@ -122,6 +134,9 @@ impl<M: Machine> Application<M> {
             let is_shown = changes.is_some_and(|changes| !changes.is_empty());
             assert!(!is_shown, "P9: reads show a write that is withdrawn: {write:?}");
         } else {
+            let named_rows = view_before.zip(changes.as_ref());
+            write.named_rows =
+                named_rows.map(|((_, view), it)| view.list_named_rows(it)).unwrap_or_default();
             write.local_changes = changes;
         }
         Ok(())

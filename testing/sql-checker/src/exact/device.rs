@@ -11,12 +11,18 @@ use super::generator::{Tables, read_tables};
 use crate::{
     application::{FAULT_TIMEOUTS_MS, RETRY_DELAY},
     link::Link,
-    machine::{Hardware, Machine},
+    machine::{FaultyMachine, Hardware},
     workload::Workload,
 };
 
 /// More than the attempts that fit into the faults of a run and the recovery after them.
 const MAX_ATTEMPT_COUNT: usize = 2000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    FullDisk,
+    ExpiredToken,
+}
 
 pub struct Device<M> {
     pub workload: Arc<Workload>,
@@ -24,26 +30,30 @@ pub struct Device<M> {
     pub random: StdRng,
     /// `None` is the default size.
     cache_page_count: Option<u64>,
-    process: Option<(Replica, Arc<Link>)>,
+    process: Option<(Replica, Arc<Link>, Client)>,
+    /// It lasts until [`Self::set_fault`] ends it, or until the next start.
+    fault: Option<Fault>,
 }
 
-impl<M: Machine> Device<M> {
+impl<M: FaultyMachine> Device<M> {
     pub fn start(
         workload: Arc<Workload>,
         machine: M,
         random: StdRng,
         cache_page_count: Option<u64>,
     ) -> Self {
-        let mut device = Self { workload, machine, random, cache_page_count, process: None };
+        let mut device =
+            Self { workload, machine, random, cache_page_count, process: None, fault: None };
         device.restart_process();
         device
     }
 
     pub fn stop_process(&mut self) {
-        self.process.take().inspect(|(replica, _)| replica.set_offline(true));
+        self.process.take().inspect(|(replica, ..)| replica.set_offline(true));
     }
 
     pub fn restart_process(&mut self) {
+        tracing::debug!("starting");
         self.stop_process();
         let Hardware { transport, platform, store, token, .. } = self.machine.start_device(None);
         let inner = self.workload.recorder.wrap_transport(transport);
@@ -59,7 +69,19 @@ impl<M: Machine> Device<M> {
             options.cache_bytes = page_count * self.workload.get_page_size().as_usize() as u64;
         }
         let replica = client.open_replica_in(&self.workload.volume_name, store, options);
-        self.process = Some((replica.expect("P7: the replica is lost"), link));
+        self.process = Some((replica.expect("P7: the replica is lost"), link, client));
+        self.fault = None;
+    }
+
+    pub fn set_fault(&mut self, fault: Option<Fault>) {
+        if std::mem::replace(&mut self.fault, fault) != fault {
+            // This cancels the calls that have the previous token.
+            self.get_replica().set_offline(true);
+            tracing::debug!(?fault, "the device's fault changes");
+            self.machine.set_disk_full(fault == Some(Fault::FullDisk));
+            let token = self.machine.get_token(fault != Some(Fault::ExpiredToken));
+            self.process.as_ref().expect("the device is started").2.set_token(&token);
+        }
     }
 
     pub fn get_replica(&self) -> &Replica {
@@ -73,7 +95,16 @@ impl<M: Machine> Device<M> {
     /// Panics unless a fault explains `error`.
     pub fn check_error(&self, error: &Error) {
         tracing::debug!(%error, "a call failed");
+        let is_full = self.fault == Some(Fault::FullDisk)
+            && error.kind == ErrorKind::Io
+            && error.message.contains("the disk is full");
+        let is_expired =
+            self.fault == Some(Fault::ExpiredToken) && error.kind == ErrorKind::TokenExpired;
+        self.count_event("serial_full_disks", is_full);
+        self.count_event("serial_refused_tokens", is_expired);
         let is_explained = self.machine.has_crashed()
+            || is_full
+            || is_expired
             || error.kind.is_transient()
             || (error.kind == ErrorKind::Io && error.message.contains("the link was cut"))
             || (error.kind == ErrorKind::NotResident && self.get_replica().get_status().is_offline);
@@ -92,6 +123,7 @@ impl<M: Machine> Device<M> {
                 Ok(_) => {}
                 Err(error) => self.check_error(&error),
             }
+            self.set_fault(None);
             self.machine.sleep(RETRY_DELAY);
         }
         panic!("P5: a call has failed {MAX_ATTEMPT_COUNT} times");

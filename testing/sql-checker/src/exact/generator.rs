@@ -19,11 +19,16 @@ pub type Tables = BTreeMap<(&'static str, String), Row>;
 /// The rowid that a device has shown for each tag of a job or a note.
 pub type ShownRowids = BTreeMap<String, i64>;
 
-pub const TABLE_COLUMNS: [(&str, &[&str]); 5] = [
+/// Ends a query whose first value the later statements have as the parameter [`BIND_NAME`].
+const BIND_SUFFIX: &str = "/* bind */";
+pub const BIND_NAME: &str = "bound";
+
+pub const TABLE_COLUMNS: [(&str, &[&str]); 6] = [
     ("job", &["status", "hours"]),
     ("note", &["(SELECT tag FROM job WHERE id = job_id)", "text"]),
     ("part", &["code", "stock", "price"]),
     ("setting", &["value", "stamp"]),
+    ("area", &["low", "high"]),
     ("counter", &["value - (SELECT count(*) FROM note)"]),
 ];
 
@@ -49,6 +54,7 @@ pub(crate) fn generate_schema(random: &mut StdRng) -> Template {
         CREATE TABLE part (code TEXT PRIMARY KEY, tag TEXT, stock INTEGER, price INTEGER){};
         CREATE TABLE setting (tag TEXT PRIMARY KEY, value, stamp);
         CREATE TABLE counter (tag TEXT PRIMARY KEY, value);
+        CREATE VIRTUAL TABLE area USING rtree_i32(id, low, high, +tag);
         CREATE VIEW open_job AS SELECT id, tag, hours FROM job WHERE status = 'open';
         CREATE TRIGGER update_open_job INSTEAD OF UPDATE ON open_job
             BEGIN UPDATE job SET hours = NEW.hours WHERE id = OLD.id; END;
@@ -94,6 +100,7 @@ impl GeneratedWrite {
             }
             Statement {
                 optional: true,
+                bind: Vec::from_iter(sql.ends_with(BIND_SUFFIX).then(|| BIND_NAME.to_owned())),
                 parameters: template.list_parameters(),
                 ..Statement::new(sql)
             }
@@ -111,7 +118,7 @@ pub struct Generator<'a> {
     pub tables: &'a Tables,
     /// Unique in the workload.
     pub write_number: usize,
-    /// Leaves out cascades and views, whose conflicts have no merge by cell.
+    /// Leaves out cascades, views and the R*Tree, whose conflicts have no merge by cell.
     pub is_mergeable: bool,
 }
 
@@ -131,13 +138,14 @@ impl Generator<'_> {
 
     pub fn generate_query(&mut self) -> String {
         let job = self.draw_tag("job");
-        match self.random.random_range(0..6) {
+        match self.random.random_range(0..7) {
             0 | 1 => format!("SELECT status, hours FROM job WHERE id = {{job:{job}}}"),
             2 => format!(
                 "SELECT tag, length(text) FROM note WHERE job_id = {{job:{job}}} ORDER BY tag"
             ),
             3 => "SELECT code, stock, price FROM part ORDER BY code".into(),
             4 => "SELECT count(*), sum(hours) FROM open_job".into(),
+            5 => "SELECT tag, low FROM area WHERE low <= 4 AND high >= 4 ORDER BY tag".into(),
             _ => "SELECT tag, value, length(stamp) FROM setting ORDER BY tag".into(),
         }
     }
@@ -181,7 +189,7 @@ impl Generator<'_> {
         );
         let insert_job =
             format!("INSERT INTO job (tag, status, hours) VALUES ('{tag}', '{status}', {value})");
-        let sql = match self.random.random_range(0..if self.is_mergeable { 24 } else { 27 }) {
+        let sql = match self.random.random_range(0..if self.is_mergeable { 25 } else { 32 }) {
             0 => insert_job + " RETURNING id, tag",
             1 => {
                 return vec![
@@ -232,8 +240,25 @@ impl Generator<'_> {
             21 => format!("DELETE FROM setting WHERE tag = {setting}"),
             22 => format!("UPDATE setting SET stamp = {photo} WHERE tag = {setting}"),
             23 => self.generate_query(),
-            24 => format!("DELETE FROM job WHERE id = {job}"),
+            24 => {
+                return vec![
+                    format!("SELECT hours FROM job WHERE id = {job} {BIND_SUFFIX}"),
+                    format!("UPDATE part SET price = :{BIND_NAME} WHERE tag = '{part}'"),
+                ];
+            }
             25 => format!("UPDATE job SET status = '{status}', detail = {photo} WHERE id = {job}"),
+            26 => format!("DELETE FROM job WHERE id = {job}"),
+            27 => format!("INSERT INTO area VALUES (NULL, {value}, {value} + 3, '{tag}')"),
+            28 => format!("UPDATE area SET high = high + 1 WHERE low = {value}"),
+            29 => format!("DELETE FROM area WHERE high = {value}"),
+            30 => {
+                return vec![
+                    "PRAGMA defer_foreign_keys = ON".into(),
+                    format!("INSERT INTO note VALUES (NULL, '{tag}n', 0, {value})"),
+                    insert_job,
+                    "UPDATE note SET job_id = last_insert_rowid() WHERE job_id = 0".into(),
+                ];
+            }
             _ => format!("UPDATE open_job SET hours = {value} WHERE id = {job}"),
         };
         vec![sql]

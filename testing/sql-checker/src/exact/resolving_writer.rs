@@ -16,7 +16,7 @@ use super::{
     generator::{Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables},
     single_writer::format_differences,
 };
-use crate::{machine::Machine, workload::Workload};
+use crate::{machine::FaultyMachine, workload::Workload};
 
 /// Each resolution ends one conflict, and a round has no more conflicts than writes.
 const MAX_WRITE_COUNT: usize = 5;
@@ -100,7 +100,7 @@ pub struct ResolvingWriter<M> {
     write_count: usize,
 }
 
-fn read_rowids<M: Machine>(device: &Device<M>) -> ShownRowids {
+fn read_rowids<M: FaultyMachine>(device: &Device<M>) -> ShownRowids {
     let rows =
         device.get_replica().query(ROWID_SQL, &[]).expect("the volume is resident").rows.rows;
     let convert_row = |row: Vec<Value>| match &row[..] {
@@ -147,7 +147,7 @@ fn find_row_key(row: &RowConflict, rowids: &ShownRowids) -> RowKey {
     (table, tag.unwrap_or_else(|| panic!("P8: the device never had {row:?}")).to_owned())
 }
 
-impl<M: Machine> ResolvingWriter<M> {
+impl<M: FaultyMachine> ResolvingWriter<M> {
     pub fn start(workload: Arc<Workload>, machines: [M; 2], mut random: StdRng) -> Self {
         let [device, rival] = machines
             .map(|it| Device::start(workload.clone(), it, StdRng::from_rng(&mut random), None));

@@ -9,11 +9,13 @@ use lazypage_client::{
 use rand::{Rng, rngs::StdRng};
 
 use super::{
-    device::Device,
-    generator::{GeneratedWrite, Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables},
+    device::{Device, Fault},
+    generator::{
+        BIND_NAME, GeneratedWrite, Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables,
+    },
 };
 use crate::{
-    Observer, content::Row, machine::Machine, plain::PlainDatabase, schema::Template,
+    Observer, content::Row, machine::FaultyMachine, plain::PlainDatabase, schema::Template,
     workload::Workload,
 };
 
@@ -63,7 +65,7 @@ pub(super) fn format_differences(found: &Tables, expected: &Tables) -> Vec<Strin
         .collect()
 }
 
-impl<M: Machine> SingleWriter<M> {
+impl<M: FaultyMachine> SingleWriter<M> {
     /// Starts the device, with a random part of the volume, and commits the initial database.
     pub fn start(
         workload: Arc<Workload>,
@@ -73,11 +75,12 @@ impl<M: Machine> SingleWriter<M> {
     ) -> Self {
         let (model, cache_kind) = (
             PlainDatabase::open(&[workload.initial_file.clone().into()]),
-            random.random_range(0..4),
+            random.random_range(0..5),
         );
-        let mut device = Device::start(workload, machine, random, (cache_kind == 0).then_some(24));
+        let (is_evicting, has_pins) = (matches!(cache_kind, 0 | 4), matches!(cache_kind, 1 | 4));
+        let mut device = Device::start(workload, machine, random, is_evicting.then_some(24));
         device.repeat_until_success(|replica| {
-            for (table, _) in TABLE_COLUMNS.into_iter().filter(|_| cache_kind == 1) {
+            for (table, _) in TABLE_COLUMNS.into_iter().filter(|_| has_pins) {
                 replica.pin_query(table, &parse_script(&format!("SELECT * FROM {table}"), &[]))?;
             }
             replica.sync()?;
@@ -109,13 +112,19 @@ impl<M: Machine> SingleWriter<M> {
 
     /// Runs one call.
     pub fn run_step(&mut self) {
-        let is_offline = self.device.random.random_ratio(3, 4);
+        let fault = [Fault::FullDisk, Fault::ExpiredToken]
+            .get(self.device.random.random_range(0..30))
+            .copied();
+        self.device.set_fault(fault);
+        let is_offline = self.device.random.random_ratio(if fault.is_some() { 1 } else { 3 }, 4);
         self.device.get_replica().set_offline(is_offline);
         match self.device.random.random_range(0..40) {
             0..3 => self.drain_outbox(),
             3 => self.device.cut_sync(),
             4 => self.device.restart_process(),
-            5..7 => self.repeat_write(),
+            5 => self.repeat_write(),
+            6 => self.repeat_write_once(),
+            18 if !is_offline => self.run_vacuum(),
             7..14 => {
                 let sql = self.create_generator().generate_query();
                 self.read_token = self.run_query(sql);
@@ -126,6 +135,9 @@ impl<M: Machine> SingleWriter<M> {
             }
             _ => self.run_write(is_offline),
         }
+        if self.device.get_replica().get_status().is_offline {
+            self.check_pins();
+        }
         let outbox = self.device.get_replica().list_outbox();
         if let Some(write) = outbox.iter().find(|write| write.error.is_some()) {
             panic!(
@@ -133,6 +145,29 @@ impl<M: Machine> SingleWriter<M> {
                 write.transaction_id,
                 write.error.as_ref().unwrap()
             );
+        }
+    }
+
+    /// The replica, which is offline, must have the pages of its pins at its snapshot.
+    fn check_pins(&self) {
+        let replica = self.device.get_replica();
+        for (name, script) in replica.list_pins() {
+            // An unfinished transaction adds nothing to the working set.
+            let result = (replica.begin_read(ReadOptions { confirmed_only: true }))
+                .and_then(|mut read| read.query(&script.statements[0].sql, &[]));
+            result.unwrap_or_else(|error| panic!("the pin {name} is unreadable offline: {error}"));
+            self.device.count_event("serial_pinned_reads", true);
+        }
+    }
+
+    /// It changes no row, so the model need not know whether it commits.
+    fn run_vacuum(&mut self) {
+        tracing::debug!("running VACUUM");
+        let options = WriteOptions::default().with_mode(WriteMode::Strict);
+        match self.device.get_replica().execute("VACUUM", &[], &options) {
+            Ok(_) => self.device.count_event("serial_vacuums", true),
+            Err(error) if error.message.contains("the token has submit access") => {}
+            Err(error) => self.device.check_error(&error),
         }
     }
 
@@ -193,7 +228,17 @@ impl<M: Machine> SingleWriter<M> {
         }
     }
 
-    /// Repeats a call with its id. Offline, a device cannot know that the id has committed.
+    /// Repeats a call with its id, also offline, and does not wait for the end of a fault.
+    fn repeat_write_once(&mut self) {
+        let Some(call) = self.repeatable_call.clone() else { return };
+        tracing::debug!(id = ?call.options.transaction_id, "repeating once");
+        match self.device.get_replica().execute_script(&call.script, &call.options) {
+            Ok(result) => self.check_result(&call, &result),
+            Err(error) => self.device.check_error(&error),
+        }
+    }
+
+    /// Repeats a call with its id, until it has an outcome.
     fn repeat_write(&mut self) {
         let Some(call) = self.repeatable_call.clone() else { return };
         tracing::debug!(id = ?call.options.transaction_id, "repeating");
@@ -203,18 +248,24 @@ impl<M: Machine> SingleWriter<M> {
         self.device.count_event("serial_repeated_ids", true);
     }
 
-    /// Runs `write` in an open transaction of the model. Returns its last rows, unless it fails.
-    fn run_in_model(&self, write: &GeneratedWrite) -> Option<Vec<Row>> {
+    /// Runs `write` in an open transaction of the model. Unless it fails, returns its last rows, and
+    /// for each statement whether it has changed a row.
+    fn run_in_model(&self, write: &GeneratedWrite) -> Option<(Vec<Row>, Vec<bool>)> {
         self.model.connection.execute_batch("BEGIN").unwrap();
-        let mut statements = write.render_script(&ShownRowids::new()).statements.into_iter();
-        statements.try_fold(Vec::new(), |_, it| {
-            Some(self.model.run_statement(&it.sql, &it.parameters).ok()?.1)
-        })
+        let (mut rows, mut has_changes) = (Vec::<Row>::new(), Vec::new());
+        for statement in write.render_script(&ShownRowids::new()).statements {
+            let bound_value = rows.first().map_or(&Value::Null, |row| &row[0]).to_string();
+            let sql = statement.sql.replace(&format!(":{BIND_NAME}"), &bound_value);
+            rows = self.model.run_statement(&sql, &statement.parameters).ok()?.1;
+            let has_guard = sql.starts_with("UPDATE") || sql.starts_with("DELETE");
+            has_changes.push(has_guard && self.model.connection.changes() > 0);
+        }
+        Some((rows, has_changes))
     }
 
     fn run_write(&mut self, is_offline: bool) {
         let write = self.create_generator().generate_write();
-        let is_accepted = self.run_in_model(&write).is_some_and(|expected_rows| {
+        let is_accepted = self.run_in_model(&write).is_some_and(|(expected_rows, has_changes)| {
             let random = &mut self.device.random;
             let mode = match random.random_range(0..8) {
                 0 | 1 => Some(WriteMode::Script),
@@ -230,7 +281,10 @@ impl<M: Machine> SingleWriter<M> {
                 is_background: write.has_large_value() && random.random_ratio(3, 4),
                 ..WriteOptions::default()
             };
-            let script = write.render_script(&self.shown_rowids);
+            let mut script = write.render_script(&self.shown_rowids);
+            for (statement, has_change) in script.statements.iter_mut().zip(has_changes) {
+                statement.optional = !has_change || random.random();
+            }
             let statements: Vec<_> = script.statements.iter().map(|it| &it.sql).collect();
             tracing::debug!(is_offline, is_crash_due, ?mode, has_token = options.based_on.is_some(), options.is_background, ?options.transaction_id, ?statements, "submitting");
             self.submit_call(&Call { script, options, expected_rows }, is_crash_due)
@@ -298,8 +352,9 @@ impl<M: Machine> SingleWriter<M> {
             let shown = self.shown_rowids.get(tag).unwrap_or(rowid);
             assert!(shown == rowid, "P9: {tag} has rowid {rowid}, but was shown with {shown}");
         }
-        assert_eq!(head.query_rows("PRAGMA integrity_check").unwrap().1, [["ok".into()]]);
-        assert_eq!(head.query_rows("PRAGMA foreign_key_check").unwrap().1, Vec::<Row>::new());
+        for (lsn, pages) in &observer.snapshots {
+            PlainDatabase::open(pages).check_integrity(*lsn);
+        }
         self.device.count_event("serial_heads", true);
     }
 }
