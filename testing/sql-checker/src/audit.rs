@@ -183,12 +183,13 @@ impl Audit<'_> {
     }
 }
 
+fn mask_changes(changes: &Changes) -> Changes {
+    changes.iter().map(|(key, it)| (key.clone(), mask_unchanged_columns(it))).collect()
+}
+
 fn compare_with_local_run(write: &Write, changes: &Changes) {
     let Some(local_changes) = &write.local_changes else { return };
     if write.is_checked() {
-        let mask_changes = |changes: &Changes| -> Vec<_> {
-            changes.iter().map(|(key, it)| (key.clone(), mask_unchanged_columns(it))).collect()
-        };
         let (local, committed) = (mask_changes(local_changes), mask_changes(changes));
         assert!(local == committed, "P8, P9: {committed:?} was committed for {write:?}");
     }

@@ -9,10 +9,28 @@ use lazypage_client::{
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Application;
-use crate::{machine::Machine, workload::ConflictResolution};
+use crate::{
+    machine::Machine,
+    workload::{ConflictResolution, Write},
+};
 
 /// A write that was refused more often is discarded, so that the outbox drains.
 const MAX_REPETITION_COUNT: usize = 3;
+
+/// Returns whether `write` inserts a row that no choice in `conflict` can leave out.
+fn has_unrelated_insert(write: &Write, conflict: &WriteConflict) -> bool {
+    let is_unrelated = |table: &str| {
+        conflict
+            .rows
+            .iter()
+            .all(|row| row.cause == RowCause::Assigned && !row.table.contains(table))
+    };
+    // The rows of these tables have no parent, no trigger and no computed value.
+    !conflict.rows.is_empty()
+        && write.local_changes.iter().flatten().any(|((table, _), (old, _))| {
+            old.is_none() && ["part", "memo"].contains(table) && is_unrelated(table)
+        })
+}
 
 impl<M: Machine> Application<M> {
     /// Acts on the first write of `outbox` that is not queued. The device has just synced.
@@ -153,6 +171,8 @@ impl<M: Machine> Application<M> {
         };
         let mut log = self.workload.log.lock();
         for id in conflict.blocked_ids.iter().chain([&conflict.transaction_id]) {
+            let may_leave_nothing = may_leave_nothing
+                && !has_unrelated_insert(&log.writes[log.find_write_index(*id)], conflict);
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
             // A resolution keeps what the recording changed, which may be nothing.

@@ -3,7 +3,7 @@
 use lazypage_client::{Lsn, Resolution, RowCause, RowConflict, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Audit;
+use super::{Audit, mask_changes};
 use crate::{
     content::{Changes, Content, RENAMED_PART_TABLE, RowId, RowKey, list_changed_columns},
     workload::Write,
@@ -65,8 +65,14 @@ impl Audit<'_> {
         if let Some(local_changes) = &write.local_changes {
             self.check_overwritten_values(lsn, write, local_changes, changes);
         }
-        // Another copy may have committed it by a retry.
-        if !write.fate.is_shared || write.fate.repetition_count == 1 {
+        // Another copy may have committed it by a retry, which has the changes of the local run.
+        let may_be_retry = write.fate.is_shared
+            && write.fate.repetition_count > 1
+            && write
+                .local_changes
+                .as_ref()
+                .is_none_or(|it| mask_changes(it) == mask_changes(changes));
+        if !may_be_retry {
             self.check_chosen_values(lsn, write);
         }
     }
