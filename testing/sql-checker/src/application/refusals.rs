@@ -175,14 +175,16 @@ impl<M: Machine> Application<M> {
                 && !has_unrelated_insert(&log.writes[log.find_write_index(*id)], conflict);
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
-            // A resolution keeps what the recording changed, which may be nothing.
+            // A resolution keeps what the recording changed, which may be nothing. A failed statement
+            // lists the changes that SQLite has undone.
             let script =
                 outbox.iter().find(|it| it.transaction_id == *id).and_then(|it| it.script.as_ref());
             let is_empty = script.is_some_and(|script| {
-                script
-                    .statements
-                    .iter()
-                    .all(|it| it.expect.as_ref().is_some_and(|it| it.tables.is_empty()))
+                script.statements.iter().all(|it| {
+                    it.expect
+                        .as_ref()
+                        .is_some_and(|it| it.tables.is_empty() || it.error_code.is_some())
+                })
             });
             fate.may_be_dropped |= may_leave_nothing || is_empty || fate.is_shared;
             fate.resolutions.push(resolved.clone());

@@ -9,7 +9,7 @@ use lazypage_client::{
 use rand::{Rng, rngs::StdRng};
 
 use super::{
-    device::{Device, Fault},
+    device::{Device, Fault, read_replica},
     generator::{
         BIND_NAME, GeneratedWrite, Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables,
     },
@@ -77,10 +77,11 @@ impl<M: FaultyMachine> SingleWriter<M> {
             PlainDatabase::open(&[workload.initial_file.clone().into()]),
             random.random_range(0..5),
         );
-        let (is_evicting, has_pins) = (matches!(cache_kind, 0 | 4), matches!(cache_kind, 1 | 4));
+        let (is_evicting, pin_count) =
+            (matches!(cache_kind, 0 | 4), [0, TABLE_COLUMNS.len(), 0, 0, 1][cache_kind]);
         let mut device = Device::start(workload, machine, random, is_evicting.then_some(24));
         device.repeat_until_success(|replica| {
-            for (table, _) in TABLE_COLUMNS.into_iter().filter(|_| has_pins) {
+            for (table, _) in TABLE_COLUMNS.into_iter().take(pin_count) {
                 replica.pin_query(table, &parse_script(&format!("SELECT * FROM {table}"), &[]))?;
             }
             replica.sync()?;
@@ -119,6 +120,8 @@ impl<M: FaultyMachine> SingleWriter<M> {
         let is_offline = self.device.random.random_ratio(if fault.is_some() { 1 } else { 3 }, 4);
         self.device.get_replica().set_offline(is_offline);
         match self.device.random.random_range(0..40) {
+            20..30 if fault.is_some() => self.drain_outbox(),
+            19 => self.compare_tables(),
             0..3 => self.drain_outbox(),
             3 => self.device.cut_sync(),
             4 => self.device.restart_process(),
@@ -158,6 +161,13 @@ impl<M: FaultyMachine> SingleWriter<M> {
             result.unwrap_or_else(|error| panic!("the pin {name} is unreadable offline: {error}"));
             self.device.count_event("serial_pinned_reads", true);
         }
+    }
+
+    /// Reads every row online, mostly from pages that no write has needed.
+    fn compare_tables(&mut self) {
+        let differences =
+            format_differences(&self.device.repeat_until_success(read_replica), &self.tables);
+        assert!(differences.is_empty(), "P9: on the device, {differences:?}");
     }
 
     /// It changes no row, so the model need not know whether it commits.
