@@ -199,7 +199,14 @@ impl PageCache {
 
     fn insert_batch(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
         self.evict_for(pages.len());
-        let slots = self.state.index.find_free_slots(pages.len());
+        // A resident version keeps its slot, since a power loss could drop the copy in a new one.
+        let index = &self.state.index;
+        let find_slot = |page: &Page| index.get_slot((page.index, page.version));
+        let new_count = pages.iter().filter(|page| find_slot(page).is_none()).count();
+        let mut free_slots = index.find_free_slots(new_count).into_iter();
+        let slots = Vec::from_iter(
+            pages.iter().map_while(|it| find_slot(it).or_else(|| free_slots.next())),
+        );
         let page_bytes = self.state.get_page_bytes() as u64;
         self.has_unsynced_pages = true;
         let mut remaining_pages = pages.iter();

@@ -89,6 +89,10 @@ impl Index {
         }
     }
 
+    pub fn get_slot(&self, key: PageVersion) -> Option<u32> {
+        self.entries.get(key).map(|entry| entry.slot)
+    }
+
     pub fn get_verified_lsn(&self, key: PageVersion) -> Option<Lsn> {
         self.entries.get(key).map(|entry| self.resolve_lsn(entry.validity))
     }
