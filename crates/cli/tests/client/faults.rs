@@ -103,6 +103,22 @@ fn full_disk_after_the_acknowledgement_causes_no_second_application() {
     }
 }
 
+#[test]
+fn write_whose_recording_did_not_fit_the_disk_is_recorded_on_the_earlier_ones() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    let sql = "UPDATE job SET visits = visits + 1, detail = ? WHERE id IN (1, ?)";
+    let options = create_options(WriteMode::Checked);
+    device.execute(sql, &[vec![1u8; 200_000].into(), 1.into()], &options).unwrap();
+    let script = parse_script(sql, &[vec![2u8; 20_000].into(), 1500.into()]);
+    drop(device.queue_script(&script, &options).unwrap());
+    device.store.set_full(true);
+    assert_eq!(device.sync().unwrap_err().kind, ErrorKind::Io);
+    device.store.set_full(false);
+    assert_eq!(device.sync().unwrap().refused, []);
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 2.into());
+}
+
 /// The edge case "Partition stall".
 #[test]
 fn calls_time_out_in_a_partition_and_the_outbox_drains_after_it() {
