@@ -283,9 +283,10 @@ fn page_that_is_received_again_survives_the_loss_of_unsynced_pages() {
     let store = MemoryStore::default();
     let mut state = open_state(&store);
     run_sync(&mut state, 1, &[7]);
-    let synced_pages = store.copy_files().remove("pages").unwrap();
+    let mut synced_pages = store.copy_files().remove("pages").unwrap();
     drop(receive_sync(&mut state, 1, &[7]));
     let mut files = store.copy_files();
+    synced_pages.resize(files["pages"].len(), 0);
     files.insert("pages".into(), synced_pages);
     let mut state = open_state(&MemoryStore::from_files(files));
     assert_eq!(read_page(&mut state, 7, 1), Some(create_content(7, 1)));
