@@ -200,6 +200,20 @@ fn write_based_on_early_rows_conflicts_only_if_they_have_changed() {
 }
 
 #[test]
+fn read_with_a_write_that_no_request_can_carry_accepts_no_early_rows() {
+    let volume = Volume::create(JOBS_SQL);
+    let (replica, gate) = open_gated_replica(&volume, &MemoryStore::default());
+    gate.release_pages();
+    let sql = "UPDATE job SET visits = 5, detail = ? WHERE id = 7";
+    let script = parse_script(sql, &[vec![1u8; 200_000].into()]);
+    replica.dry_run_script(&script).unwrap();
+    drop(replica.queue_script(&script, &WriteOptions::default()).unwrap());
+    let result = replica.query("SELECT sum(visits) FROM job WHERE owner = 7", &[]).unwrap();
+    assert_eq!(result.rows.rows, [[Value::Integer(5)]]);
+    assert!(result.statistics.pages_fetched > 0);
+}
+
+#[test]
 fn reads_that_the_server_cannot_answer_wait_for_their_pages() {
     let volume = Volume::create(JOBS_SQL);
     let (replica, gate) = open_gated_replica(&volume, &MemoryStore::default());
