@@ -15,24 +15,22 @@ again, or traced to a fix. The names are those of cases.
 | `outbox resolve --keep theirs` exited with 0 although `theirs` had changed. | It compared with the replica's old snapshot, and the servers check no omitted value. | Such a resolution syncs first: one more round trip. | `resolve_command_keeps_theirs_that_has_changed` |
 | An `unknown` COMMIT of the extension with a taken rowid could never be forced. | The first force removed its recording, and renumbering required one. | A second force renumbers it. | `upgrade_keeps_unknown_commits` |
 | After a refused first write on a volume that another device made UTF-16, every query failed. | A pooled connection kept its encoding. | A connection of an empty volume is not reused once that has pages. | `refused_first_write_fixes_text_encoding` |
+| One copy of a replica kept theirs, which left nothing of the write, and another kept mine. Mine committed in either order, and neither copy was told (W22). | Such a resolution sent nothing. | It cancels the id that every resolution of the write has. A later resolution is refused, and an earlier one makes it `unknown`. | `empty_resolution_does_not_exclude_another` |
 | `mine` never made progress if the COMMIT had inserted two rows and deleted the first. | See K228. | See K228. | `test_commit_reads.py` |
 | better-sqlite3's bound flag 1 was refused. | It arrives as the REAL `1.0`. | That text is accepted. | `better_sqlite3.js` |
-
-## Reproduced and not changed
-- One copy of a replica keeps theirs, which leaves nothing of the write, and another then keeps mine. Mine commits, and neither
-  is `unknown`, although W22 says so. The first resolution is a discard and sends nothing, and the second overwrites only the
-  value that it listed. If the first keeps any change, the second is `unknown`. No fix was tried. The case is
-  `known/empty_resolution_does_not_exclude_another`.
-- Django's `update()` returns -1 within a `script` transaction. The manual says that it has no row count. This was not run again.
 
 ## Not reproduced
 - The exit of a forked child of an extension process: all four writes committed.
 - A delete against a delete or a REPLACE, with both resolutions, with and without a rowid: all eight results were right.
 
-## Covered elsewhere, and not run again as leads
+## Covered elsewhere or left alone
+Only the last one was run again.
+
 - The shared `offline` parameter, RELEASE (K200), a renumbering that ignores the resolution (K251), `mine` equal to `base`
   (K231), attached pragmas (K69), blob writes (K208), token expiry (`commit_refused_for_its_token_is_applied_later`), `close`
   during a call (K172), a crash within a resolution (K61), and overridden functions in a view
   (`read_check_ignores_overridden_builtin`).
 - Errors and delays without a loss: UNIQUE values that an offline COMMIT exchanges, the kind `Blocked` behind another thread's
   write, and a wait for the writer lock that `setOffline` does not end.
+- Django's `update()` returns -1 within a `script` transaction, where the manual says that it has no row count.
+- A table that the device has just created online is not resident offline. This repeats, with a clear `NotResident`.

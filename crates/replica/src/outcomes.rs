@@ -112,7 +112,10 @@ impl ReplicaState {
             unreachable!("state {state:?} of write {id} is no failure");
         };
         let Some(entry) = self.find_entry(id) else { return };
-        let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
+        // A resolution that left nothing of the write has lost to that of another copy.
+        let is_overtaken = entry.is_retry && error.kind == ErrorKind::TransactionIdReused;
+        let (error, is_discarded) =
+            (error.clone(), entry.state == EntryState::Discarding && !is_overtaken);
         if is_rowid_collision(&error) {
             // Any later entry may name its rowids.
             self.require_in_later_entries(id, |_| true);

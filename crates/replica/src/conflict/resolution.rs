@@ -248,7 +248,7 @@ impl ReplicaState {
                     discarded_rows.extend(
                         self.load_script_skeleton(entry)?.as_ref().map(InsertedRows::from_script),
                     );
-                    self.discard_entry(id)?;
+                    self.discard_with_retry(id)?;
                     continue;
                 }
                 _ => {
@@ -262,6 +262,20 @@ impl ReplicaState {
             self.replace_script(id, *script, (mode, state), keeps_mine)?;
         }
         Ok(())
+    }
+
+    /// Discards `id`. The next sync cancels the id under which another copy of the replica would send
+    /// its own resolution.
+    fn discard_with_retry(&mut self, id: TransactionId) -> Result<()> {
+        let (entry, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
+        let cancellation = OutboxEntry::new(reference, entry.digest, WriteMode::Script);
+        self.discard_entry(id)?;
+        if self.find_entry(reference.id).is_some() {
+            return Ok(());
+        }
+        let (sequence, state) = (self.get_next_sequence(), EntryState::Discarding);
+        let entry = OutboxEntry { sequence, state, is_retry: true, ..cancellation };
+        self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])
     }
 
     /// Precedes the discard or force of `id`. A dependent from the same resolution expects values that

@@ -1,7 +1,7 @@
-"""Input: two copies of a replica have one conflict. The first keeps theirs, which leaves nothing of
-the write, and syncs. The second keeps mine.
+"""Input: two copies of a replica have one conflict. One keeps theirs, which leaves nothing of the
+write. The other keeps mine. They sync in either order.
 Expected: (W22) the first resolution holds, and the second copy's write is reported.
-Fault: the second resolution commits.
+Fault: the second resolution commits, or is not told of the first.
 """
 
 import shutil
@@ -10,10 +10,14 @@ from support import Cluster, check_result, exit_with_status, upload_outbox
 from support_connectors import JOBS_SQL
 
 cluster = Cluster()
-for name, condition in (("control: another row is kept", ""), ("one row", "WHERE id = 101")):
+for name, condition, order in (
+    ("control: another row is kept", "", ("theirs", "mine")),
+    ("theirs first", "WHERE id = 101", ("theirs", "mine")),
+    ("mine first", "WHERE id = 101", ("mine", "theirs")),
+):
     volume = cluster.create_volume(JOBS_SQL)
-    directories = {resolution: cluster.create_path() for resolution in ("theirs", "mine")}
-    with cluster.client.open_replica(volume, directories["theirs"]) as replica:
+    directories = {resolution: cluster.create_path() for resolution in order}
+    with cluster.client.open_replica(volume, directories[order[0]]) as replica:
         replica.sync()
         replica.query("PRAGMA integrity_check")
         replica.set_offline(True)
@@ -26,5 +30,5 @@ for name, condition in (("control: another row is kept", ""), ("one row", "WHERE
             replica.resolve_conflict(replica.list_conflicts()[0], resolution)
             refusals = upload_outbox(replica)
     rows = cluster.read_committed_rows(volume, "SELECT status FROM job WHERE id = 101")
-    check_result(name, rows == [("theirs",)] and refusals, f"{rows}, {refusals}")
+    check_result(name, rows == [order[:1]] and refusals, f"{rows}, {refusals}")
 exit_with_status()
