@@ -4,7 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_core::script::{TableExpectation, Value, tokens::tokenize};
+use lazypage_core::script::{
+    TableExpectation, Value,
+    tokens::{Token, tokenize},
+};
 use lazypage_core::{ErrorKind, Result};
 
 use crate::digest::ResultDigest;
@@ -75,8 +78,10 @@ impl SchemaChange {
         };
         let mut named_columns = Vec::new();
         if removed.is_empty() && !step.uses_version2_rules() {
-            for entry in compared.iter().filter(|entry| entry[0] != "table") {
-                named_columns.extend(list_named_columns(session, &catalog, &entry[2])?);
+            // Another device may have created such a table, and then the parent that it references.
+            let is_conditional = step.prepared.conditional_name.is_some();
+            for entry in compared.iter().filter(|entry| entry[0] != "table" || !is_conditional) {
+                named_columns.extend(list_named_columns(session, &catalog, entry)?);
             }
         }
         let mut digest = ResultDigest::for_columns(&CATALOG_COLUMNS);
@@ -111,22 +116,86 @@ fn read_catalog(session: &Session) -> Result<Catalog> {
     Ok(rows.into_iter().map(|row| row.into_iter().map(convert_field).collect()).collect())
 }
 
-/// Returns an entry for each column of an ordinary table that `definition` may name. SQLite creates a
-/// trigger or view without it, and takes its quoted name in an index for a string.
-fn list_named_columns(session: &Session, catalog: &Catalog, definition: &str) -> Result<Catalog> {
-    let words = tokenize(definition).map(|token| unquote_token(token.text).to_ascii_lowercase());
-    let words: BTreeSet<_> = words.collect();
-    let is_named_table = |entry: &&Vec<String>| {
-        entry[2].starts_with("CREATE TABLE") && words.contains(&entry[1].to_ascii_lowercase())
+/// Returns the indexes of the `tokens` of a definition that are in the position of a table's name.
+fn find_table_positions(tokens: &[Token]) -> Vec<usize> {
+    // For each open parenthesis: whether a comma separates tables.
+    let (mut positions, mut outer_states, mut is_in_from) = (Vec::new(), Vec::new(), false);
+    for (index, token) in tokens.iter().enumerate() {
+        let precedes_table = match &*token.text.to_ascii_lowercase() {
+            "(" => {
+                outer_states.push(is_in_from);
+                is_in_from &= positions.last() == Some(&index);
+                is_in_from
+            }
+            ")" => {
+                is_in_from = outer_states.pop().unwrap_or(false);
+                false
+            }
+            "from" => {
+                let is_operator =
+                    tokens[..index].last().is_some_and(|it| it.is_keyword("DISTINCT"));
+                is_in_from |= !is_operator;
+                !is_operator
+            }
+            "select" | "values" | "where" | "group" | "order" | "limit" | "window" | ";" => {
+                is_in_from = false;
+                false
+            }
+            "," => is_in_from,
+            "." => positions.last().is_some_and(|position| position + 1 == index),
+            "join" | "into" | "update" | "in" | "references" => true,
+            word => ["abort", "fail", "ignore", "replace", "rollback"].contains(&word),
+        };
+        positions.extend((precedes_table && index + 1 < tokens.len()).then_some(index + 1));
+    }
+    positions
+}
+
+/// Returns an entry for each table and view that the definition `created` names, and for each of their
+/// columns that it may name. SQLite creates a trigger, view or foreign key without them, and takes a
+/// quoted name in an index for a string.
+fn list_named_columns(session: &Session, catalog: &Catalog, created: &[String]) -> Result<Catalog> {
+    let tokens = Vec::from_iter(tokenize(&created[2]));
+    let words = Vec::from_iter(tokens.iter().map(|it| unquote_token(it.text).to_ascii_lowercase()));
+    let own_table = (created[0] != "table").then(|| (created[3].to_ascii_lowercase(), &words[..]));
+    let describe_position = |index: usize| {
+        let rest = &words[index + 1..];
+        let length = rest.iter().position(|word| word == ")").filter(|_| rest[0] == "(");
+        (
+            words[index].clone(),
+            if created[0] == "table" { &rest[..length.unwrap_or(0)] } else { &words },
+        )
     };
     let mut entries = Catalog::new();
-    for table in catalog.iter().filter(is_named_table).map(|entry| entry[1].to_ascii_lowercase()) {
-        let sql = format!("SELECT name FROM pragma_table_xinfo({}, 'main')", Value::from(&*table));
-        for name in session.run_unauthorized(|handle| handle.query_rows(&sql))?.concat() {
+    for (table, names) in
+        find_table_positions(&tokens).into_iter().map(describe_position).chain(own_table)
+    {
+        let is_table = |it: &&Vec<String>| {
+            ["table", "view"].contains(&&*it[0]) && it[1].eq_ignore_ascii_case(&table)
+        };
+        let Some(entry) = catalog
+            .iter()
+            .find(is_table)
+            .filter(|entry| entry[1] != created[1] || entry[0] != created[0])
+        else {
+            continue;
+        };
+        entries.insert(vec!["table".into(), table.clone(), String::new(), table.clone()]);
+        if entry[2].starts_with("CREATE VIRTUAL") {
+            continue;
+        }
+        let sql =
+            format!("SELECT lower(name) FROM pragma_table_xinfo({}, 'main')", Value::from(&*table));
+        let rows = match session.run_unauthorized(|handle| handle.query_rows(&sql)) {
+            // The view cannot be compiled.
+            Err(error) if error.kind == ErrorKind::SqlError => Vec::new(),
+            rows => rows?,
+        };
+        for name in rows.concat() {
             if let Value::Text(name) = name
-                && let Some(name) = words.get(&name.to_ascii_lowercase())
+                && names.contains(&name)
             {
-                entries.insert(vec!["column".into(), name.clone(), String::new(), table.clone()]);
+                entries.insert(vec!["column".into(), name, String::new(), table.clone()]);
             }
         }
     }
