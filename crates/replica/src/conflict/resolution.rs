@@ -132,6 +132,8 @@ pub struct ResolvedWrites {
     writes: FailedWrites,
     replacements: Vec<Replacement>,
     keeps_mine: bool,
+    /// Whether the caller has supplied the scripts.
+    is_renumbered: bool,
 }
 
 impl FailedWrites {
@@ -177,6 +179,7 @@ impl FailedWrites {
             writes: self,
             replacements,
             keeps_mine: *resolution == Resolution::KeepMine,
+            is_renumbered: false,
         })
     }
 
@@ -206,7 +209,7 @@ impl FailedWrites {
                 Err(error) => Replacement::Failure(Box::new(script), error),
             });
         }
-        Ok(ResolvedWrites { writes: self, replacements, keeps_mine: false })
+        Ok(ResolvedWrites { writes: self, replacements, keeps_mine: false, is_renumbered: true })
     }
 }
 
@@ -217,7 +220,7 @@ impl ReplicaState {
     }
 
     fn replace_writes(&mut self, resolved: ResolvedWrites) -> Result<()> {
-        let ResolvedWrites { writes, replacements, keeps_mine } = resolved;
+        let ResolvedWrites { writes, replacements, keeps_mine, is_renumbered } = resolved;
         let ids = writes.list_ids();
         let is_failed = |entry: &OutboxEntry| entry.get_error().is_some() || entry.is_blocked();
         if let Some(id) = ids.iter().find(|&&id| !self.find_entry(id).is_some_and(is_failed)) {
@@ -257,7 +260,7 @@ impl ReplicaState {
                 }
             };
             if state == EntryState::Queued {
-                self.void_moved_rowids(id, &script)?;
+                self.void_moved_rowids(id, &script, is_renumbered)?;
             }
             self.replace_script(id, *script, (mode, state), keeps_mine)?;
         }

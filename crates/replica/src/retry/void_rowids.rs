@@ -250,11 +250,13 @@ impl ReplicaState {
     }
 
     /// Precedes the replacement of the script of `id` by `replacement`. Voids each dependent whose
-    /// recording has a native rowid that its row no longer has.
+    /// recording has a native rowid that its row no longer has. With `is_renumbered`, the extension
+    /// has already decided what each number in a derived script means.
     pub(crate) fn void_moved_rowids(
         &mut self,
         id: TransactionId,
         replacement: &Script,
+        is_renumbered: bool,
     ) -> Result<()> {
         let previous = self.load_skeleton_or_default(self.get_entry(id)?)?;
         let kept_rows =
@@ -270,7 +272,7 @@ impl ReplicaState {
         let dependents = self.collect_dependents(&[id], |entry| !entry.is_live());
         for dependent in Vec::from_iter(dependents.into_iter().cloned()) {
             let script = self.load_skeleton_or_default(&dependent)?;
-            if moved_rows.is_used_by_recording(&script) {
+            if !(is_renumbered && script.is_derived()) && moved_rows.is_used_by_recording(&script) {
                 let voided = OutboxEntry { void_rowid: Some(VoidRowid::Reassignable), ..dependent };
                 self.ledger.append_change(Change::EntryStored(Box::new(voided)));
             }
