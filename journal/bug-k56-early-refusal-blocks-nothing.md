@@ -23,3 +23,5 @@ In `testing/cases/`: `system/open_transaction_commits_on_refused_insert`, `syste
 
 **Changed test.** The load tool expected `Blocked` only as an outcome, and failed 3 of 12 runs of one test when the submission
 itself returned it. It now runs such a transaction again, as it does any blocked one.
+After a restore, its outbox could also have a refused write of no operation. That blocked each later write for ever, in 2 of 24 runs with
+frequent device faults. The tool now syncs, which reports the refusal, if its first write is blocked.

@@ -117,6 +117,8 @@ impl DeviceState {
             let next_id = refused_id.map(|id| Digest::hash_bytes(&id.0).0).map(TransactionId);
             operation.chosen_id = operation.chosen_id.and(next_id);
         }
+        // A restored outbox can have a refused write of no operation, which blocks until a sync reports it.
+        self.needs_reset |= error.kind == ErrorKind::Blocked && position == 0;
         if is_conflict || matches!(error.kind, ErrorKind::Blocked | ErrorKind::StaleSnapshot) {
             self.record_refusal(position, is_conflict);
         } else {
