@@ -29,8 +29,11 @@ use parking_lot::Mutex;
 use crate::faults::FaultModel;
 use crate::run::WorkloadKind;
 
-/// A seed takes seconds. One that takes this many is in a loop, and is killed by `SIGALRM`.
-const SEED_TIMEOUT_S: u32 = 300;
+/// A seed takes seconds of CPU time, or minutes with tiny caches. One that takes this many is in a
+/// loop, and is killed. Unlike elapsed time, that does not depend on the machine's load.
+const SEED_CPU_LIMIT_S: libc::rlim_t = 300;
+/// A seed that takes this long is in a deadlock, and is killed by `SIGALRM`.
+const SEED_TIMEOUT_S: u32 = 1800;
 
 /// Runs lazypage's clients and servers under simulated faults, and checks its promises.
 #[derive(Parser)]
@@ -76,6 +79,9 @@ fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
     let &Arguments { workload, fault_model, .. } = arguments;
     // SAFETY: the call only sets a timer of this process.
     unsafe { libc::alarm(SEED_TIMEOUT_S) };
+    let cpu_limit = libc::rlimit { rlim_cur: SEED_CPU_LIMIT_S, rlim_max: SEED_CPU_LIMIT_S };
+    // SAFETY: the call only reads `cpu_limit`.
+    unsafe { libc::setrlimit(libc::RLIMIT_CPU, &cpu_limit) };
     initialize_logging();
     let temporary_directory = tempfile::tempdir().expect("a temporary directory");
     let directory = temporary_directory.path().to_owned();
