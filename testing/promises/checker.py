@@ -377,9 +377,12 @@ class VolumeChecker:
             if event["error"] == "TransactionIdReused":
                 self.counts["competing resolutions checked"] += 1
                 if not (
-                    self.resolutions[event["operation"]] and event["operation"] in self.commit_lsns
+                    (self.resolutions[event["operation"]] or event["operation"] in self.forced_ids)
+                    and event["operation"] in self.commit_lsns
                 ):
-                    self.add_violation("UnfoundedRefusal", "no resolution has committed", event)
+                    self.add_violation(
+                        "UnfoundedRefusal", "no resolution or force committed", event
+                    )
         for event in self.events_by_type["outcome"]:
             self.counts["outcome lookups checked"] += 1
             if "lsn" in event and not self.matches_commit(event):
