@@ -16,12 +16,16 @@ mod page_cache;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/protocol.rs"]
 mod protocol;
+#[allow(dead_code)]
+#[path = "../../crates/store/src/server/reserve.rs"]
+mod reserve;
 #[path = "../../crates/store/src/server/tombstones.rs"]
 mod tombstones;
 
 use std::fs;
 
 use disk::Disk;
+use lazypage_store::{StoreAddress, StoreSetId, read_directory_fingerprint};
 use object_file::{decode_header, encode_preamble};
 use protocol::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -46,7 +50,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], [u16; 3], Option<(u16, u8)>)| {
     fs::write(directory.path().join(object_path), file).unwrap();
     fs::write(directory.path().join("membership"), header).unwrap();
     let disk = Disk::open(directory.path()).unwrap();
-    disk.read_membership().unwrap();
+    disk.read_membership(&[]).unwrap();
     let is_verified = disk.verify_object(&info.key).is_ok();
     for range in [ByteRange::Bounded(start.into()..end.into()), ByteRange::Suffix(u64::MAX)] {
         let std::ops::Range { start, end } = range.resolve_range(info.size);
