@@ -1,6 +1,6 @@
 # K11: an offline read shows a duplicate key
 
-Status: open
+Status: partly fixed. The duplicate still shows if its twin is beyond 256 pages of the table or was read only through another index, or if the key is that of an UPDATE, a partial or expression index, or a WITHOUT ROWID table. An orphan still shows.
 
 ## Found by
 A model tester of the known issues.
@@ -12,7 +12,13 @@ An offline read shows a duplicate unique key or an orphan row.
 A UNIQUE check that needs a missing page is assumed to hold.
 
 ## Fix
-Not attempted. Failing the read would make offline inserts into any table with a non-resident unique index invisible.
+If the index page is missing, a queued INSERT searches the resident rows of its table, and fails as SQLite would.
+
+A complete fix does not exist. Two volumes can agree in every resident page and differ in whether the key or the parent exists, so a
+device that hides the row in one of them hides every such insert (L3).
+
+## Cost
+A queued write visits up to 256 more pages. Without that limit, its cost would grow with the table and with the outbox (R15).
 
 ## Tests
-In `testing/cases/`: `known/k11_offline_read_violates_constraints`.
+In `testing/cases/`: `known/k11_offline_read_violates_constraints`. `known/k11_duplicate_in_large_table` is expected to fail.

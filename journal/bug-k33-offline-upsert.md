@@ -1,7 +1,9 @@
 # K33: an offline upsert makes pinned tables unreadable
 
-Status: open
+Status: open. No fix exists without the missing page.
 
 Found by the developers' simulation. If the key is in a missing page, the device cannot know whether the statement
-inserts or updates. An earlier version assumed an insert, and showed duplicate keys. No further fix was attempted. Case:
+inserts or updates. An earlier version assumed an insert, and showed duplicate keys. Two volumes can agree in every resident
+page, while the upsert inserts a row in one and updates an unread row in the other. No result of the pinned query is right for both.
+Pinning a query that reads the whole unique index avoids it. Case:
 `known/k33_offline_upsert_hides_table`.

@@ -22,6 +22,9 @@
 #define LAZYPAGE_OMITTED_CHECKS  2
 #define LAZYPAGE_OMITTED_WRITES  3
 
+/* Keeps the cost of a write from growing with its table. See partial_unique.c. */
+#define LAZYPAGE_MAX_SEARCHED_PAGE_COUNT 256
+
 static int lazypage_control_file(BtShared *pBt, int op, void *pArgument){
   return sqlite3OsFileControl(sqlite3PagerFile(pBt->pPager), op, pArgument);
 }
@@ -31,6 +34,7 @@ static void lazypage_load_mode(BtShared *pBt){
   lazypage_control_file(pBt, LAZYPAGE_FCNTL_GET_MODE, &mode);
   pBt->partialMode = (u8)mode;
   pBt->hasSkippedForeignKey = 0;
+  pBt->searchPageBudget = LAZYPAGE_MAX_SEARCHED_PAGE_COUNT;
 }
 
 /* Returns whether partial writes are enabled, and the VFS's pending error is a missing page. */

@@ -46,6 +46,9 @@ pub struct PartialState {
     pub has_unknown_pages: bool,
     /// Whether a write continues after `NotResident`. Its pages must then stay on the device.
     pub allows_partial_writes: bool,
+    /// Whether an insert searches its table for a unique key whose index page is missing. Set it only
+    /// if the source fetches no page.
+    pub searches_duplicates: bool,
     /// The highest level so far.
     pub omission: Omission,
     /// The tables that lack some changes, at the level [`Omission::Writes`].
@@ -81,7 +84,8 @@ pub(crate) unsafe fn control_partial_writes(
     match operation {
         FCNTL_GET_MODE => {
             let mode = c_int::from(state.allows_partial_writes)
-                | c_int::from(state.observed_rows.is_some()) << 1;
+                | c_int::from(state.observed_rows.is_some()) << 1
+                | c_int::from(state.searches_duplicates) << 2;
             // SAFETY: guaranteed by the caller.
             unsafe { *argument.cast() = mode };
         }

@@ -319,6 +319,8 @@ impl Replica {
         let mut session = Session::open(&self.engine, view, may_fetch)?;
         session.hide_pragmas(&self.settings);
         session.allow_partial_writes();
+        session.get_connection().get_partial_state().searches_duplicates =
+            !attempt.is_online && !may_fetch;
         Ok(session)
     }
 
