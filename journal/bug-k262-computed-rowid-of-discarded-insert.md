@@ -11,6 +11,6 @@ committed on another device's row.
 
 **Fix.** The connection's last rowid counts too, and so do the keys and the stored values of the write's recording.
 
-**Cost.** A dependent that mentions the table and stores the same number by chance can only be discarded.
+**Cost.** A dependent that may read the table and stores the same number by chance can only be discarded. Timestamps are exempt.
 
-**Tests.** `extension/discarded_insert_releases_write_to_other_row`.
+**Tests.** `extension/discarded_insert_releases_write_to_other_row`, `conflicts/day_of_month_counts_as_void_rowid`.

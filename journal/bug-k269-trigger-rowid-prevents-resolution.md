@@ -1,6 +1,6 @@
 # K269: an integer equal to the rowid of a trigger's row prevents a resolution
 
-Status: fixed
+Status: partly fixed. An equal integer in a later write, or one that equals the rowid of a statement's own insert, still prevents the resolution if another row has taken that rowid.
 
 **Found by.** A model tester of upgrades.
 
@@ -9,10 +9,10 @@ was refused again.
 
 **Cause.** Any equal integer counted as naming the row.
 
-**Fix.** The rowid of a trigger's row counts only for a write that mentions its table, also as part of a name such as
-`audit_id`, or has a foreign key to it.
+**Fix.** Within one write, the rowid of a trigger's row counts only if that write can have read its table.
 
-**Cost.** An integer that equals the rowid of a statement's own insert cannot be told from an undeclared reference. If another
-row has taken that rowid, the write must still be made anew.
+**Failed attempt.** The same rule for later writes let a note with `activity_id = 40` commit on another device's row of `activities`,
+as a model checker showed. The application can read the rowid between two writes, so such an integer cannot be told from a reference.
 
-**Tests.** `conflicts/stale_write_with_trigger_cannot_be_resolved`.
+**Tests.** `conflicts/stale_write_with_trigger_cannot_be_resolved`, `conflicts/trigger_rowid_of_refused_insert_names_other_row`.
+`known/k269_integer_of_later_write_prevents_resolution` is expected to fail.

@@ -17,8 +17,8 @@ use lazypage_core::{
     wire::WriteRef,
 };
 pub(crate) use void_rowids::{
-    InsertedRows, MentionedNames, VoidRowid, collect_integers, collect_stated_integers,
-    find_value_integers,
+    InsertedRows, VoidRowid, collect_integers, collect_stated_integers, find_value_integers,
+    may_read_table,
 };
 
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};

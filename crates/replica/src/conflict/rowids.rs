@@ -10,13 +10,13 @@ use lazypage_core::script::{
 };
 
 use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};
-use crate::retry::{MentionedNames, collect_integers, find_value_integers as find_integers};
+use crate::retry::{collect_integers, find_value_integers as find_integers, may_read_table};
 
-/// Returns whether an integer of scripts with `names` that equals the rowid of `insert` may mean its row.
-fn is_rowid_known(insert: &RowChange, names: &MentionedNames) -> bool {
+/// Returns whether an integer of its own `script` that equals the rowid of `insert` may mean its row.
+fn is_rowid_known(insert: &RowChange, script: &Script) -> bool {
     insert.source.is_primary()
         || insert.assigned_rowid.is_some_and(|it| compute_rowid_key(it.rowid).is_some())
-        || names.has_table(&insert.table)
+        || may_read_table(script, &insert.table)
 }
 
 /// What the later writes of a conflict may use to name a row.
@@ -25,7 +25,6 @@ pub(super) struct LaterReferences {
     integers: BTreeSet<i64>,
     /// The table and rowid of each row that they change.
     rows: BTreeSet<(String, i64)>,
-    names: MentionedNames,
 }
 
 impl LaterReferences {
@@ -37,11 +36,10 @@ impl LaterReferences {
         let first_index = inserts().map(|change| change.statement_index as usize).min();
         let own_integers =
             first_index.map(|it| collect_integers(script, it + 1)).unwrap_or_default();
-        self.names.add_script(script);
         let find_named_rowid = |change: &RowChange| {
             let rowid = change.assigned_rowid?.rowid;
-            let is_named = ((own_integers.contains(&rowid) || self.integers.contains(&rowid))
-                && is_rowid_known(change, &self.names))
+            let is_named = (own_integers.contains(&rowid) && is_rowid_known(change, script))
+                || self.integers.contains(&rowid)
                 || self.rows.contains(&(change.table.clone(), rowid));
             is_named.then_some(rowid)
         };
@@ -110,7 +108,6 @@ impl MovedRowids {
     /// The inserts of `run` correspond in order.
     fn add_moves(&mut self, run: &StatementRun) {
         let mut recorded = BTreeMap::<_, VecDeque<_>>::new();
-        let names = std::cell::LazyCell::new(|| MentionedNames::from_script(&run.original.script));
         for change in run.iterate_kept_changes() {
             recorded.entry(&change.table).or_default().extend(change.assigned_rowid);
         }
@@ -120,7 +117,8 @@ impl MovedRowids {
                 && old.rowid != new.rowid
             {
                 self.moves.entry(old.rowid).or_default().push((change.table.clone(), new.rowid));
-                self.known_moves.extend(is_rowid_known(change, &names).then_some(old.rowid));
+                self.known_moves
+                    .extend(is_rowid_known(change, &run.original.script).then_some(old.rowid));
             }
         }
     }

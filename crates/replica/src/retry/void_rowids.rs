@@ -3,10 +3,7 @@
 //! An allocated rowid belongs to no other row, so force may apply such a write. A rowid that SQLite's
 //! own rule chose, or a provisional one of release 0.1.0, goes to the next row that is inserted.
 
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Error, Result, TransactionId, error,
@@ -39,8 +36,15 @@ impl VoidRowid {
     }
 }
 
-/// Iterates over the unsigned decimal numbers in `text`.
+/// Returns whether `text` is a date in ISO 8601, perhaps with a time.
+fn is_timestamp(text: &str) -> bool {
+    matches!(text.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _, ..])
+        && text.bytes().all(|byte| byte.is_ascii_digit() || b"-:.+ TZ".contains(&byte))
+}
+
+/// Iterates over the unsigned decimal numbers in `text`, unless it is a timestamp.
 fn find_integers(text: &str) -> impl Iterator<Item = i64> {
+    let text = if is_timestamp(text.trim_matches('\'')) { "" } else { text };
     text.split(|character: char| !character.is_ascii_digit()).filter_map(|it| it.parse().ok())
 }
 
@@ -104,33 +108,16 @@ pub(crate) fn collect_stated_integers(script: &Script) -> BTreeSet<i64> {
     integers
 }
 
-/// The lowercase words of some scripts, and the parent tables of their foreign keys.
-#[derive(Default)]
-pub(crate) struct MentionedNames(BTreeSet<String>);
-
-impl MentionedNames {
-    pub fn from_script(script: &Script) -> Self {
-        let mut names = Self::default();
-        names.add_script(script);
-        names
-    }
-
-    pub fn add_script(&mut self, script: &Script) {
-        for statement in script.statements.iter().chain(iterate_token_statements(script)) {
-            let parents = statement.expect.iter().flat_map(|it| it.parents.as_slice());
-            let words = tokenize(&statement.sql).map(|token| token.text);
-            self.0.extend(
-                words.chain(parents.map(|it| it.table.as_str())).map(str::to_ascii_lowercase),
-            );
-        }
-    }
-
-    /// Returns whether a name contains `table`, as `job_id` contains `job`.
-    pub fn has_table(&self, table: &str) -> bool {
-        let table = table.to_ascii_lowercase();
-        let singular = table.strip_suffix('s').filter(|it| !it.is_empty()).unwrap_or(&table);
-        self.0.iter().any(|name| name.contains(singular))
-    }
+/// Returns whether `script` or its read token has a query, names `table`, or has a foreign key to it.
+pub(crate) fn may_read_table(script: &Script, table: &str) -> bool {
+    let table = table.to_ascii_lowercase();
+    script.statements.iter().chain(iterate_token_statements(script)).any(|statement| {
+        let mut parents = statement.expect.iter().flat_map(|it| it.parents.as_slice());
+        // A query can read the table through a view.
+        tokenize(&statement.sql)
+            .any(|it| it.is_keyword("SELECT") || it.text.to_ascii_lowercase().contains(&table))
+            || parents.any(|parent| parent.table.eq_ignore_ascii_case(&table))
+    })
 }
 
 /// Returns the table and rowid of the row that `change` is of.
@@ -164,18 +151,18 @@ impl InsertedRows {
         Self { native_rowids, keys }
     }
 
-    /// Returns whether one of `integers`, which `script` has, may be a rowid that SQLite's own rule has
-    /// chosen. The application learns that of a trigger's row only by reading its table.
-    pub fn has_native_rowid(&self, integers: &BTreeSet<i64>, script: &Script) -> bool {
-        let names = LazyCell::new(|| MentionedNames::from_script(script));
+    /// Returns whether one of `integers`, which the inserting `script` itself has, may be a native rowid.
+    /// Within that transaction, the application learns that of a trigger's row only by a query.
+    fn has_own_rowid(&self, integers: &BTreeSet<i64>, script: &Script) -> bool {
         self.native_rowids.iter().any(|((table, is_primary), rowids)| {
-            !rowids.is_disjoint(integers) && (*is_primary || names.has_table(table))
+            !rowids.is_disjoint(integers) && (*is_primary || may_read_table(script, table))
         })
     }
 
     /// Returns whether the recording of `script` changes one of these rows, or stores its native rowid.
     fn is_used_by_recording(&self, script: &Script) -> bool {
-        let names = LazyCell::new(|| MentionedNames::from_script(script));
+        let tables = self.native_rowids.keys().map(|(table, _)| table);
+        let read_tables = BTreeSet::from_iter(tables.filter(|table| may_read_table(script, table)));
         let mut changes = script.write_set.iterate_changes().filter(|it| it.source.is_primary());
         changes.any(|change| {
             let row = find_row(change).filter(|_| change.assigned_rowid.is_none());
@@ -188,14 +175,15 @@ impl InsertedRows {
                     .flat_map(|it| find_value_integers(&it.2))
                     .chain(copied_key);
                 row.is_some_and(|it| !is_insert && it.0 == table && rowids.contains(&it.1))
-                    || (integers.any(|it| rowids.contains(&it)) && names.has_table(table))
+                    || (integers.any(|it| rowids.contains(&it)) && read_tables.contains(table))
             })
         })
     }
 
     /// Returns how `script` names one of these rows, if it does.
     pub fn find_void_rowid(&self, script: &Script) -> Option<VoidRowid> {
-        if self.has_native_rowid(&collect_stated_integers(script), script)
+        let integers = collect_stated_integers(script);
+        if self.native_rowids.values().any(|rowids| !rowids.is_disjoint(&integers))
             || self.is_used_by_recording(script)
         {
             return Some(VoidRowid::Reassignable);
@@ -231,10 +219,8 @@ impl ReplicaState {
                 return Ok(true);
             }
         }
-        Ok(rows.has_native_rowid(
-            &collect_integers(script, first.statement_index as usize + 1),
-            script,
-        ))
+        Ok(rows
+            .has_own_rowid(&collect_integers(script, first.statement_index as usize + 1), script))
     }
 
     /// Returns whether `entry` may name a rowid that belongs to another row than its insert's.
