@@ -16,7 +16,7 @@ The pages of a pin are among those that a sync declares or receives. These are p
 Protecting only the received ones missed a page that was resident before the pin needed it.
 
 ## Cost
-Some other pages stay cached until then.
+Some other pages stay cached until then. They count towards the cache size, but can exceed a cache of a few MiB.
 
 ## Tests
 In `testing/cases/`: `known/k163_resident_page_of_pin_is_evicted`, `device/pinned_page_is_evicted_after_own_write`,

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** SQLite reports no write of a table whose rows describe other tables.
 
-**Fix.** A write that reads `fts5vocab`, `fts4aux`, `dbstat` or `sqlite_sequence` counts as reading every table.
+**Fix.** A write that reads `fts5vocab`, `fts4aux`, `dbstat`, `sqlite_sequence` or a shadow table counts as reading every table.
 
 **Cost.** Such a write waits for background uploads.
 
-**Tests.** `writes/read_of_fts5vocab_overtakes_background_write`.
+**Tests.** `writes/read_of_fts5vocab_overtakes_background_write`, `writes/read_of_shadow_table_overtakes_background_write`.

@@ -234,9 +234,11 @@ impl PageCache {
     /// Returns the most page versions to keep. A pinned page has two during a sync.
     fn get_slot_limit(&self) -> usize {
         let working_set = &self.state.working_set;
-        let protected_count =
-            2 * working_set.get_pinned_pages().len() + working_set.list_pin_candidates().len();
-        self.get_capacity() + protected_count as usize
+        // The candidates count towards the capacity, but leave a quarter of it to other pages.
+        let (capacity, candidate_count) =
+            (self.get_capacity(), working_set.list_pin_candidates().len() as usize);
+        capacity.max(candidate_count + capacity / 4)
+            + 2 * working_set.get_pinned_pages().len() as usize
     }
 
     /// Evicts pages and shortens the file, if the limit has been lowered or a pin removed.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use lazypage_core::{
     Result, TransactionId, bail, error,
-    script::{RowName, Script, ShownRow},
+    script::{RowName, Script, ShownRow, write_set::sort_keys},
     wire::WriteGuard,
 };
 
@@ -27,7 +27,13 @@ pub(crate) struct NamedValues {
 
 impl NamedValues {
     pub fn new(script: &Script) -> Self {
-        Self { integers: collect_stated_integers(script), keys: script.list_named_keys() }
+        let queries = script.based_on.iter().flat_map(|token| &token.queries);
+        let reads = Script {
+            statements: queries.map(|it| it.statement.clone()).collect(),
+            ..Script::default()
+        };
+        let keys = sort_keys([script, &reads].map(Script::list_named_keys).concat());
+        Self { integers: collect_stated_integers(script), keys }
     }
 
     fn contains_name(&self, name: RowName) -> bool {

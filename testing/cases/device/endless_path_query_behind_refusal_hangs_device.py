@@ -8,7 +8,7 @@ so the time is quadratic in that count. A server stops the same script after 2 s
 import lazypage
 from support import Cluster, Relay, check_result, exit_with_status, start_call, wait_until
 
-TIMEOUT = 80
+TIMEOUT = 60
 SETUP_SQL = """CREATE TABLE job(id INTEGER PRIMARY KEY, parent_id, name, path);
     INSERT INTO job VALUES (1, 2, 'pump', NULL), (2, 1, 'valve', NULL);"""
 PATH_SQL = """UPDATE job SET path = (WITH RECURSIVE ancestor(id, path) AS (
@@ -22,18 +22,20 @@ relay = Relay(cluster)
 client = lazypage.Client(relay.write_config(), timeout=20)
 
 
-def check_second_call(name: str, first_id: int) -> None:
+def check_calls(name: str, first_id: int) -> None:
     device = cluster.open_resident_replica(cluster.create_volume(SETUP_SQL), client)
     relay.is_holding_replies = True
-    start_call(device.execute, "UPDATE job SET path = 'a' WHERE id = ?", (first_id,), mode="script")
+    update_sql = "UPDATE job SET path = 'a' WHERE id = ?"
+    calls = [start_call(device.execute, update_sql, (first_id,), mode="script")]
     wait_until(lambda: len(device.list_outbox()) == 1)
-    call = start_call(device.execute, PATH_SQL, mode="script")
+    calls.append(start_call(device.execute, PATH_SQL, mode="script"))
     wait_until(lambda: len(device.list_outbox()) == 2)
     relay.is_holding_replies = False
-    error = call.result()[1] if wait_until(call.done, TIMEOUT) else None
-    check_result(name, error is not None, repr(error or f"no result after {TIMEOUT} s"))
+    has_results = wait_until(lambda: all(call.done() for call in calls), TIMEOUT)
+    errors = [call.result()[1] if call.done() else "no result" for call in calls]
+    check_result(name, has_results, errors)
 
 
-check_second_call("control: the first write commits", 1)
-check_second_call("the first write is refused", 3)
+check_calls("control: the first write commits", 1)
+check_calls("the first write is refused", 3)
 exit_with_status()

@@ -90,7 +90,9 @@ fn collect_accesses<'a>(
     let is_derived_table = |name: &str| {
         let is_derived = |name: &str| DERIVED_TABLES.iter().any(|it| it.eq_ignore_ascii_case(name));
         let definition = virtual_tables.iter().find(|(table, _)| table.eq_ignore_ascii_case(name));
+        let owner = name.rsplit_once('_').map_or("", |(owner, _)| owner);
         is_derived(name)
+            || virtual_tables.iter().any(|(table, _)| table.eq_ignore_ascii_case(owner))
             || definition
                 .is_some_and(|(_, sql)| tokenize(sql).any(|it| is_derived(&unquote_token(it.text))))
     };
