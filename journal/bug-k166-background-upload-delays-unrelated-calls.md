@@ -22,4 +22,4 @@ that include an uncommitted write cannot commit before it. A commit ahead of a `
 One more round trip for such a write.
 
 ## Tests
-In `testing/cases/`: `device/background_upload_delays_unrelated_calls`.
+In `testing/cases/`: `device/background_upload_delays_unrelated_calls`. `known/k166_interactive_write_waits_for_upload` is expected to fail.
