@@ -123,7 +123,9 @@ impl Replica {
         let script = Arc::new(script);
         let error = match self.run_locally(&script, attempt) {
             Ok(Some((session, execution))) => {
-                return self.submit_execution(session, execution, script, digest, attempt);
+                return self
+                    .submit_execution(session, execution, script, digest, attempt)
+                    .or_else(|error| self.find_earlier_success(attempt, digest, error));
             }
             Ok(None) => None,
             // A sync for this attempt may have stored a pending successor.
@@ -154,7 +156,9 @@ impl Replica {
         entry.accesses = self.list_accesses(&script);
         entry.set_script(Arc::new(script));
         let rows = Rows::create_unknown();
-        engine.submit_entry(entry, Submission { identity, rows, ..attempt.create_submission() })
+        engine
+            .submit_entry(entry, Submission { identity, rows, ..attempt.create_submission() })
+            .or_else(|error| self.find_earlier_success(attempt, digest, error))
     }
 
     /// Returns the accesses of a write that has not run, if the schema's pages are on the device.
@@ -341,14 +345,15 @@ impl Replica {
     }
 
     /// A repetition of a committed write can fail on the device, for example on a unique key.
-    fn find_earlier_success(
+    pub(super) fn find_earlier_success(
         &self,
         attempt: &Attempt,
         digest: Digest,
         error: Error,
     ) -> Result<PendingWrite> {
-        let may_be_repetition =
-            attempt.reference.is_supplied && attempt.is_online && is_terminal_error(&error);
+        let may_be_repetition = attempt.reference.is_supplied
+            && attempt.is_online
+            && (is_terminal_error(&error) || error.kind == ErrorKind::Blocked);
         match may_be_repetition {
             true => self.fetch_earlier_success(attempt, digest)?.ok_or(error),
             false => Err(error),

@@ -323,9 +323,9 @@ impl WriteTransaction {
         let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
         match replica.engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)? {
             Some(pending) => Ok(pending),
-            None => {
-                replica.submit_execution(session, execution, Arc::new(script), digest, &attempt)
-            }
+            None => replica
+                .submit_execution(session, execution, Arc::new(script), digest, &attempt)
+                .or_else(|error| replica.find_earlier_success(&attempt, digest, error)),
         }
     }
 }
