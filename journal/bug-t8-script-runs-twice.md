@@ -9,6 +9,9 @@ leader had changed meanwhile. That a new cluster's leader balancing did this is 
 
 **Fix.** A long script postpones balancing by 10 s, at most once a minute on each node. A failover still repeats it.
 
+That left 3 of about 25 runs failing under load: the first balancing began just before the script, and the old leader ran
+it to its limit. A node now ends the run when its term ends.
+
 **Cost.** Balancing can be that much later.
 
 **Tests.** `servers/snippet_cpu_limit`, unchanged.

@@ -131,6 +131,16 @@ impl Writer<'_> {
         self.context.shard.open_head(self.volume_id)
     }
 
+    /// The next leader runs the script again, so a run here ends with this node's term.
+    async fn wait_for_leader_change(&self) -> Error {
+        loop {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            if let Err(error) = self.check_sequencer_is_current() {
+                return error;
+            }
+        }
+    }
+
     async fn submit_long_script(
         &self,
         submission: Submission,
@@ -146,10 +156,13 @@ impl Writer<'_> {
             session.lease_worker().await?;
             self.context.node.sequencers.postpone_balancing(self.context.shard);
             session.replace_view(self.open_decided_head().await?);
-            result = match session
-                .run_in_worker(&run.script, &self.sequencer.complete_options(run), Priority::Low)
-                .await
-            {
+            let options = self.sequencer.complete_options(run);
+            let first_run = tokio::select! {
+                biased;
+                output = session.run_in_worker(&run.script, &options, Priority::Low) => output,
+                error = self.wait_for_leader_change() => return Err(error),
+            };
+            result = match first_run {
                 // Later commits have superseded the view. The head stays during the turn.
                 Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => None,
                 result => Some(result?),

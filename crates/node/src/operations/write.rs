@@ -248,7 +248,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Fails if another leader has written the volume, since retrying here could then never end.
-    fn check_sequencer_is_current(&self) -> Result<()> {
+    pub(super) fn check_sequencer_is_current(&self) -> Result<()> {
         let current =
             self.context.node.sequencers.get_sequencer(self.context.shard, self.volume_id)?;
         if !Arc::ptr_eq(&current, &self.sequencer) {
