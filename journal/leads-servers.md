@@ -12,7 +12,7 @@ on the code before its fix.
 | A disk of 0.1.0 has no cluster id | Both healthy nodes of the rebuilt cluster exited | A node that has once stored the id is refused without it. So is the cluster's own disk from before the upgrade. One that returns *at* the upgrade is not noticed | `identity/disk_of_first_release_joins_rebuilt_cluster` |
 | Forcing one backup twice reuses an era; a rebuild picks a checkpoint from before a force | The rebuild exited 0 without the second force's volume | A forced shard halts if its era has a checkpoint, and a force without an election yields to a peer's | `identity/backup_forced_twice_reuses_era`, `second_force_of_one_disk_adopts_the_log_of_the_first` |
 | Management calls send no volume id | A retry changed the re-created volume | The call first reads the id, in one more round trip | `retry_does_not_change_a_successor_of_its_volume` |
-| `has_all_slots` is set for imports | A queued edit changed another customer's row | Imported rowids can be ahead of the clock. Reserved ones below a deleted, possibly imported one count as reused, so the whole row is compared | `writes/imported_rowid_is_reserved_again` |
+| `has_all_slots` is set for imports | See K283 | | |
 | A rebuild forgets `purge_watermark` | Purged bytes stayed in a shared object | The rebuild adopts it | `a_rebuild_completes_the_purge_of_a_shared_object` |
 | A failed checkpoint restarts the interval | See K244 | | |
 | A file with a corrupt header is never deleted | A purged volume's file stayed | Stores keep tombstones by file name too, which halves their number. Without one the file stays, as it may be the last copy | `storage/purged_object_with_corrupt_header_remains` |

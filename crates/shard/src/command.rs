@@ -90,6 +90,8 @@ pub(crate) enum Operation {
         name: String,
         page_size: PageSize,
         import_timeout_ms: Option<u64>,
+        #[serde(with = "lazypage_core::version2::added_field")]
+        first_slot: u16,
     },
     /// Destroys a volume, deleted or not.
     PurgeVolume(VolumeId),

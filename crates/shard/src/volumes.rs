@@ -12,6 +12,7 @@ use crate::{
     Shard, VolumeHead,
     command::{Operation, VolumeOperation},
     shard::convert_to_millis,
+    state::select_first_slot,
 };
 
 impl Shard {
@@ -64,6 +65,7 @@ impl Shard {
         let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
         let operation = Operation::CreateVolume {
             id: volume_id,
+            first_slot: if is_importing { select_first_slot(volume_id) } else { 0 },
             name: name.into(),
             page_size,
             import_timeout_ms,

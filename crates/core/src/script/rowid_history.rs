@@ -190,10 +190,6 @@ pub struct RowidHistory {
     /// Whether `highest_rowids` covers every commit of the volume.
     #[serde(with = "crate::version2::added_field")]
     has_all_slots: bool,
-    /// In a volume that began with unknown rows, as an import does: no higher one has been deleted.
-    /// Another volume may have reserved their rowids, in any slot and ahead of the clock.
-    #[serde(with = "crate::version2::added_field")]
-    highest_deleted_import: Option<i64>,
     /// The last commit that is unknown, if that is not `floor_lsn`.
     #[serde(with = "crate::version2::added_field")]
     unknown_lsn: Option<Lsn>,
@@ -211,22 +207,11 @@ impl RowidHistory {
     /// Adds the commit that made `lsn`. Call it for every commit, in order.
     pub fn apply_commit(&mut self, lsn: Lsn, changes: &RowidChanges) {
         self.has_all_slots |= lsn == 1;
-        if lsn == 1 && !changes.is_known {
-            self.highest_deleted_import = Some(0);
-        }
         for &TableChanges { table, inserted, deleted, reserved, .. } in &changes.tables {
-            if let Some((highest, Bounds(first, last))) =
-                self.highest_deleted_import.as_mut().zip(deleted)
-                && (first < last || self.highest_rowids.get(&get_slot_bits(last)) < Some(&last))
-            {
-                *highest = last.max(*highest);
-            }
             let repeated = reserved.filter(|Bounds(lowest, _)| {
-                Some(*lowest) <= self.highest_deleted_import
-                    || self
-                        .highest_rowids
-                        .get(&get_slot_bits(*lowest))
-                        .map_or(!self.has_all_slots, |it| lowest <= it)
+                self.highest_rowids
+                    .get(&get_slot_bits(*lowest))
+                    .map_or(!self.has_all_slots, |it| lowest <= it)
             });
             if let Some(deleted) = deleted {
                 let history = self.tables.entry(table).or_insert(TableHistory {

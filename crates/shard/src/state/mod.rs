@@ -15,6 +15,7 @@ mod values;
 pub(crate) mod version1;
 mod volume;
 
+pub(crate) use slots::select_first_slot;
 pub(crate) use tail::TailPage;
 
 use std::{
@@ -255,8 +256,8 @@ impl ShardState {
                 let generation = Generation { current, oldest_owned: current, shard_count };
                 self.header.generation.get_or_insert(generation);
             }
-            Operation::CreateVolume { id, name, page_size, import_timeout_ms } => {
-                self.create_volume(id, &name, page_size, import_timeout_ms)?;
+            Operation::CreateVolume { id, name, page_size, import_timeout_ms, first_slot } => {
+                self.create_volume(id, &name, page_size, import_timeout_ms, first_slot)?;
             }
             Operation::PurgeVolume(id) => self.purge_volume(id),
             Operation::Volume(id, operation) => {
@@ -456,6 +457,7 @@ impl ShardState {
         name: &str,
         page_size: PageSize,
         import_timeout_ms: Option<u64>,
+        first_slot: u16,
     ) -> Result<()> {
         if let Some(volume) = self.volumes.get(&id) {
             if (&*volume.name, volume.head.snapshot.page_size) != (name, page_size) {
@@ -481,6 +483,7 @@ impl ShardState {
             },
             retention: retention::Retention::new(now_ms),
             import_deadline_ms: import_timeout_ms.map(|timeout| now_ms.saturating_add(timeout)),
+            slots: slots::RowidSlots::starting_at(first_slot),
             ..Volume::default()
         }));
         Ok(())

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::PageSet;
+use lazypage_core::{PageSet, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// A rowid has 16 bits for the slot.
@@ -21,7 +21,17 @@ pub(crate) struct RowidSlots {
     next_slot: u32,
 }
 
+/// Rows that are copied from another volume may have rowids ahead of the clock, which a replica with
+/// the same slot would reserve again. A multiple of 16 keeps the order of the first slots' rowids.
+pub(crate) fn select_first_slot(volume_id: VolumeId) -> u16 {
+    u16::from_le_bytes([volume_id.0[0], volume_id.0[1]]) & !15
+}
+
 impl RowidSlots {
+    pub fn starting_at(first_slot: u16) -> Self {
+        Self { next_slot: first_slot.into(), ..Self::default() }
+    }
+
     pub fn get_slot(&self, owner: u64) -> Option<u32> {
         self.owners.get(&owner).map(|(slot, _)| *slot)
     }

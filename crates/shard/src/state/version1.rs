@@ -115,7 +115,7 @@ impl From<Operation> for command::Operation {
             Tick => Self::Tick,
             Initialize { generation, shard_count } => Self::Initialize { generation, shard_count },
             CreateVolume { id, name, page_size, import_timeout_ms } => {
-                Self::CreateVolume { id, name, page_size, import_timeout_ms }
+                Self::CreateVolume { id, name, page_size, import_timeout_ms, first_slot: 0 }
             }
             DeleteVolume(id) => Self::PurgeVolume(id),
             Volume(id, operation) => Self::Volume(id, operation.into()),

@@ -76,3 +76,14 @@ async fn a_replayed_lease_holds_no_second_snapshot() {
     let leases = shard.list_leases(model.id).await.unwrap();
     assert_eq!(leases.iter().map(|lease| lease.lsn).collect::<Vec<_>>(), [0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_starts_at_another_rowid_slot() {
+    let cluster = TestShard::start(Default::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let source_id = VolumeModel::create_volume(&shard, 1).await.id;
+    let mut copy = VolumeModel::new(2);
+    shard.create_volume("copy", copy.id, get_page_size(), true).await.unwrap();
+    copy.commit_pages(&shard, 1, [0]).await;
+    assert_ne!(get_slot(&shard, copy.id, 7).await, get_slot(&shard, source_id, 7).await);
+}
