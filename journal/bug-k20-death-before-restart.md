@@ -1,6 +1,6 @@
 # K20: a death just before another node's restart halts shards
 
-Status: partly fixed, with proofs that the rest has no fix: a crash within 6 s of a death, and pages that only object storage has
+Status: partly fixed. A crash within 6 s of a death has no fix. For stored pages after restarts in a storage outage, an attempt failed
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (a) One follower died,
 and 2 s later the other got SIGTERM. (b) The nodes were restarted in turn during a storage outage.
@@ -18,19 +18,20 @@ A state above 16 MiB is sent in parts, one state at a time for each node (`known
 entry without C; then A dies, and B restarts on a copy of its disk from before that. B and C have the same disks, memory and
 messages in both, since C cannot tell a pause of its own from no delay. P1.3 forbids serving in 2, so they cannot serve in 1.
 
-**Why the rest of (b) has no fix.** The leader runs a `checked` write on pages that it can trust, and not on the device's.
+**Why (b) has no complete fix.** The leader runs a `checked` write on pages that it can trust, and not on the device's.
 Volumes exceed any node's disk, so some page is only in object storage. S1 promises only cached pages.
 
-**Cost.** A graceful stop writes up to 64 MiB. A graceful stop takes up to 4 s longer beside a node that has just died.
+**Cost.** A graceful stop takes up to 4 s longer beside a node that has just died.
 
 **Tests.** `known/k20_death_before_restart`.
 
 **What failed.** Simulation seeds 3941 and 4039 showed a replica's state going back, when its leader offered a snapshot
 older than the state that it had from a peer. Such a snapshot now replaces only the log.
 
-The original write of (b) still failed, since it runs SQL on the server, whose caches were empty. A node with a disk cache now
-saves its newest 64 MiB of blocks at a graceful stop (`saved_blocks.rs`). Other blocks, and all after a crash, are lost with
-the cache. `known/k20_remaining_halts` shows the crash of (a), and is expected to fail.
+The original write of (b) still fails, since it runs SQL on the server, whose caches are empty. Saving the newest 64 MiB of
+blocks at a graceful stop made it pass, and was undone. A model tester of the change restored the nodes and the bucket to an
+older state without `cache/`. Object names were then reused, and the saved blocks gave rows of the discarded history. They also
+kept purged bytes. `known/k20_remaining_halts` shows that write and the crash of (a), and is expected to fail.
 
 **A regression,** found by a model tester of the change: a briefly paused voter was demoted, and the stopping node left two
 healthy ones without a quorum (`followup/pause_during_graceful_stop_halts_shard`). A demotion is now hastened only if the

@@ -193,7 +193,7 @@ async fn a_restarted_store_fetches_the_blocks_that_it_had() {
                 tokio::task::yield_now().await;
             }
         };
-        tokio::select! { biased; () = fixture.store.run_cache_persistence(|| None) => {}, () = refill => {} }
+        tokio::select! { biased; () = fixture.store.run_cache_persistence() => {}, () = refill => {} }
     };
     fixture.reopen_store();
     let pages = [0, 7000, 19_999];

@@ -10,7 +10,6 @@ mod options;
 pub(crate) mod pages;
 pub(crate) mod pending_puts;
 mod resident;
-mod saved_blocks;
 pub(crate) mod tables;
 
 use std::collections::{BTreeMap, HashMap};

@@ -13,16 +13,13 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use lazypage_core::PageSet;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{BlockCache, saved_blocks::ClusterId};
+use super::BlockCache;
 use crate::format::{append_checksum, encode_value, take_value, verify_checksum};
 use crate::{Extent, LayerError, LayerStore, ObjectId};
 
 const FILE_NAME: &str = "resident-blocks";
-const BLOCKS_FILE_NAME: &str = "saved-blocks";
-/// The saved blocks are used if object storage has not refilled the cache by then.
-const RESTORE_DELAY: Duration = Duration::from_secs(1);
 const FILE_VERSION: u8 = 1;
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The blocks that are requested together.
@@ -93,41 +90,19 @@ impl Drop for SaveGuard {
     }
 }
 
-/// Saves the newest blocks themselves when the node stops.
-struct BlocksGuard<'a, F: Fn() -> Option<ClusterId>>(&'a BlockCache, PathBuf, F);
-
-impl<F: Fn() -> Option<ClusterId>> Drop for BlocksGuard<'_, F> {
-    fn drop(&mut self) {
-        self.2().into_iter().for_each(|cluster_id| self.0.save_blocks(&self.1, cluster_id));
-    }
-}
-
 impl LayerStore {
     /// Fetches the blocks that the previous process had cached, and then keeps their list up to
     /// date until it is dropped. Without a `disk_directory`, it returns at once.
     #[allow(clippy::disallowed_methods, reason = "the simulation has no disk directory")]
-    pub async fn run_cache_persistence(&self, get_cluster_id: impl Fn() -> Option<ClusterId>) {
+    pub async fn run_cache_persistence(&self) {
         let options = self.blocks.get_options();
         let Some(path) = options.disk_directory.as_ref().map(|it| it.join(FILE_NAME)) else {
             return;
         };
-        let blocks_path = path.with_file_name(BLOCKS_FILE_NAME);
-        let saved_blocks = std::fs::read(&blocks_path).ok().zip(get_cluster_id());
-        // Its blocks may be purged while this process runs.
-        _ = std::fs::remove_file(&blocks_path);
-        let _blocks_guard = BlocksGuard(&self.blocks, blocks_path, get_cluster_id);
         if let Some(list) = ResidentList::read_file(&path)
             && list.block_bytes == options.block_bytes
         {
-            let mut refill = std::pin::pin!(self.refill_cache(list.iter_extents().collect()));
-            if timeout(RESTORE_DELAY, &mut refill).await.is_err() {
-                saved_blocks
-                    .into_iter()
-                    .for_each(|(content, id)| self.blocks.restore_blocks(content, id));
-                refill.await;
-            } else {
-                drop(saved_blocks);
-            }
+            self.refill_cache(list.iter_extents().collect()).await;
             let byte_count = self.blocks.memory.weight();
             tracing::info!(byte_count, "the cache is refilled");
         }

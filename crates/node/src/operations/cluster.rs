@@ -93,8 +93,7 @@ pub async fn run_cluster_operation(
 /// Probes object storage, follows its owner, throttles compaction and refills the cache, until
 /// it is dropped.
 pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
-    let cache_persistence =
-        node.layer_store.run_cache_persistence(|| node.topology.directory.get_cluster_id());
+    let cache_persistence = node.layer_store.run_cache_persistence();
     tokio::join!(
         run_ownership_monitor(node, location),
         follow_revocations(node),
