@@ -19,3 +19,4 @@ write has no expectation that could keep its rowid. Such writes, and those that 
 
 **Test.** The case `operations/upgrade_keeps_caught_constraint_error`.
 The cases `operations/upgrade_keeps_shown_rowids` and, for what remains, `known/k31_upgrade_refuses_write_that_showed_rowid`.
+A model tester found that force then had no effect on such an insert: `operations/force_of_upgraded_insert_has_no_effect`.

@@ -393,8 +393,12 @@ impl Session {
                         shared.state.store_shown_run(id, script, execution.shown_rows)
                     });
                     // The server would record it without the writes that no exchange can carry.
-                    if entry.needs_recording() {
-                        result?;
+                    // Only a recording that exceeds a limit is left to it, since that never fits.
+                    if let Err(error) = result
+                        && entry.needs_recording()
+                        && error.kind != ErrorKind::LimitExceeded
+                    {
+                        return Err(error);
                     }
                 }
                 self.apply_changes(execution.changes.as_ref()).map(|()| true)

@@ -212,7 +212,9 @@ impl ReplicaState {
             return Ok(false);
         };
         let rows = InsertedRows::from_script(script);
-        for dependent in self.collect_dependents(&[id], |_| true) {
+        // Nothing applies a dependent whose rowid is already void.
+        let dependents = self.collect_dependents(&[id], |_| true).into_iter();
+        for dependent in dependents.filter(|it| it.void_rowid != Some(VoidRowid::Reassignable)) {
             if rows.find_void_rowid(&self.load_skeleton_or_default(dependent)?)
                 == Some(VoidRowid::Reassignable)
             {
