@@ -75,10 +75,12 @@ impl<M: FaultyMachine> SingleWriter<M> {
     ) -> Self {
         let (model, cache_kind) = (
             PlainDatabase::open(&[workload.initial_file.clone().into()]),
-            random.random_range(0..5),
+            random.random_range(0..6),
         );
-        let (is_evicting, pin_count) =
-            (matches!(cache_kind, 0 | 4), [0, TABLE_COLUMNS.len(), 0, 0, 1][cache_kind]);
+        let (is_evicting, pin_count) = (
+            matches!(cache_kind, 0 | 4 | 5),
+            [0, TABLE_COLUMNS.len(), 0, 0, TABLE_COLUMNS.len(), 1][cache_kind],
+        );
         let mut device = Device::start(workload, machine, random, is_evicting.then_some(24));
         device.repeat_until_success(|replica| {
             for (table, _) in TABLE_COLUMNS.into_iter().take(pin_count) {
