@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** After a power loss, a pinned query failed offline with `NotResident`.
 
-**Cause.** A reply can repeat a resident page version. The cache wrote it to a new slot and freed the old one, and the index could
+**Cause.** Two seeds showed the symptom, and the test reproduces this mechanism. A reply can repeat a resident page version. The cache wrote it to a new slot and freed the old one, and the index could
 reach the disk before the page.
 
 **Fix.** A resident version keeps its slot.

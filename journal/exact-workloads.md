@@ -16,11 +16,35 @@ Rows are compared by a unique tag, and a rowid only with the one that the device
 
 `resolutions` also found two faults of the new resolution code; see bug K58.
 
-**What they leave out.** `resolutions` has no view, cascade, `script` write or discard, and keeps mine for each side effect. If it
-keeps a row that the device deleted, it compares only the cells that were listed or that the other device changed.
+## Each check, and what makes it fail
+One build held all mutations, and a variable enabled one at a time. The samples are small.
 
-**Exemptions of the `sql` workload.** It no longer lets a resolved write with unknown changes vanish, or a write be withdrawn
-without a failed predecessor. It checks the resolutions of copied writes, and cut values with their hash. A seed that halts
-checks what was committed before. Two gaps remain:
-- It accepts `NotResident` from an online call under faults, and counts it as `online_page_misses`: 20 in 120 seeds.
-- Nothing is known to catch the mutation "a read with own writes accepts early rows".
+| Check | Workload | Old code or mutation | Result |
+| --- | --- | --- | --- |
+| No refusal | `single-writer` | Compiled accesses do not prevent overtaking (K53) | 8 of 24 seeds |
+| The same, with shared tokens | `shared-tokens` | The code before K162's pending successors | Failed within 48 seeds |
+| The same, with repeated ids | `single-writer` | An online repetition becomes an entry (K248) | 1 of 24 |
+| The same, with expired tokens | `single-writer` | `TokenExpired` cancels the write | 12 of 24 |
+| The same, with a full disk | `shared-tokens` | The code before K284 | 2 of about 130 |
+| The head, and integrity and foreign keys of each snapshot | `single-writer` | Foreign keys are off | 17 of 24 |
+| Each pin is readable offline | `single-writer` | Pinned pages can be evicted | 3 of about 45 |
+| The same | `shared-tokens` | The code before K163 and K285 | 2 of about 130 |
+| The same | `single-writer` | A sync ignores pages that it could not store | **0 of about 45** |
+| No `NotResident` online | `sql` | A partial view drops the network's error (K249) | 6 of about 20 |
+| A withdrawn write has a failed predecessor | `sql` | One offline write in 32 is withdrawn | The first seed |
+| A resolved write commits | `sql` | `KeepMine` drops the write | The first seed |
+| The same, if it has an unrelated insert | `sql` | `KeepTheirs` drops the whole write | **0 of about 20** |
+| A commit follows the writes whose cells it changes | `sql` | Keys cause no requirement | **0 of about 20** |
+| A changed or referenced row has the tag that the device saw | `sql` | Inline runs ignore reused rowids | **0 of about 20** |
+| A read shows own writes | `single-writer` | It accepts early rows | **0 of 24** |
+
+The server sends no early rows if the request carries the device's writes, so that last mutation needs writes too large for a request.
+`read_with_a_write_that_no_request_can_carry_accepts_no_early_rows` fails with it. No mutation was run for the cells of a kept row in
+`resolutions`, for the hash of a cut value, or for the chosen values of a copied write.
+
+These workloads also found K276 and K277.
+
+## What they leave out
+`resolutions` has no view, cascade, DROP, `script` write or discard, and keeps mine for each side effect. No workload has a device on the
+extension, a rolled-back cluster or tiny size limits. One `sql` seed once had decreasing rowids within one write. That was not traced, and did
+not recur in over 600 later seeds.
