@@ -12,7 +12,8 @@ its checkpoint.
 0.7 s, and waits up to 4 s. (b) A replica that has not loaded its checkpoint after 2 s takes the applied state of a peer
 (`state_transfer.rs`), and keeps its own log.
 
-A state above 16 MiB is sent in parts, one state at a time for each node (`known/k20_large_state_in_outage`).
+A state above 16 MiB is sent in parts, one state at a time for each node (`known/k20_large_state_in_outage`). At first a refused
+replica did not ask again, as a model tester of the change found (`faults/several_large_states_in_outage`).
 
 **Why the rest of (a) has no fix.** In history 1, A is dead, and B restarts intact. In history 2, A and B have committed an
 entry without C; then A dies, and B restarts on a copy of its disk from before that. B and C have the same disks, memory and

@@ -136,18 +136,27 @@ impl Driver {
         };
         Box::pin(async move {
             let load_own = shared.applied.load_snapshot(snapshot.clone(), &runtime);
-            let load_from_peer = async {
+            let load_from_peer = || async {
                 peers.first()?;
                 sleep(config.heartbeat_interval * STATE_TRANSFER_DELAY_INTERVALS).await;
-                let state = request.fetch_state(&*network, &config, peers).await?;
+                let state = request.fetch_state(&*network, &config, peers.clone()).await?;
                 shared.applied.load_snapshot(state, &runtime).await.ok()
             };
             let load = async {
-                match select(pin!(load_own), pin!(load_from_peer)).await {
-                    Either::Left((Ok(loaded), _)) | Either::Right((Some(loaded), _)) => Ok(loaded),
-                    Either::Left((Err(error), load_from_peer)) => load_from_peer.await.ok_or(error),
-                    Either::Right((None, load_own)) => load_own.await,
+                let mut load_own = pin!(load_own);
+                // A peer refuses while it sends another large state.
+                while !peers.is_empty() {
+                    match select(&mut load_own, pin!(load_from_peer())).await {
+                        Either::Left((Ok(loaded), _)) | Either::Right((Some(loaded), _)) => {
+                            return Ok(loaded);
+                        }
+                        Either::Left((Err(error), load_from_peer)) => {
+                            return load_from_peer.await.ok_or(error);
+                        }
+                        Either::Right((None, _)) => {}
+                    }
                 }
+                load_own.await
             };
             let result = tokio::select! {
                 biased;
