@@ -1,6 +1,6 @@
 # K63: a shown rowid commits on another row
 
-Status: fixed
+Status: partly fixed. In a `script` INSERT ... SELECT whose source has changed, a write can still reach another row by a random key whose first 64 bytes are constant, or by one in a column without a unique index that is computed, as by `random() % 1000`.
 
 ## Found by
 A model tester of other reports' leads.
@@ -33,7 +33,8 @@ from a replaced one, and guarded only random primary keys. A model checker found
 VALUES subquery, took a copied UUID for a random one, and missed the sources of triggers, lookups and recursive queries.
 
 ## Tests
-In `testing/cases/`: `siblings/checked_write_commits_other_rowids_than_shown`,
+`known/k63_random_key_with_long_prefix` is expected to fail. In `testing/cases/`: `writes/derived_random_key_commits_on_another_row`,
+`siblings/checked_write_commits_other_rowids_than_shown`,
 `device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
 `siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,
 `writes/insert_from_values_subquery_takes_cubic_time`, `writes/copied_uuid_blocks_unrelated_write`,

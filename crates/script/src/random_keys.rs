@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use crate::sqlite::ValueRef;
 
 /// Beyond this, every value that is long enough counts as random.
-const MAX_FRAGMENT_COUNT: usize = 1 << 14;
+const MAX_FRAGMENT_COUNT: usize = 1 << 16;
 /// The leading bytes of a value that are searched.
-const MAX_SEARCHED_BYTES: usize = 64;
+const MAX_SEARCHED_BYTES: usize = 1024;
 
 /// Each run of 4 bytes, and of 8 decimal digits, in the random numbers so far.
 #[derive(Default)]
@@ -30,8 +30,14 @@ fn iterate_digit_fragments(text: &[u8]) -> impl Iterator<Item = u32> {
 impl RandomFragments {
     pub fn add_number(&mut self, number: u64) {
         if self.0.len() < MAX_FRAGMENT_COUNT {
-            self.0.extend(iterate_byte_fragments(&number.to_le_bytes()));
-            self.0.extend(iterate_digit_fragments((number as i64).to_string().as_bytes()));
+            let [signed, masked] =
+                [number as i64, number as i64 & i64::MAX].map(|it| it.to_string());
+            for bytes in [&number.to_le_bytes(), &number.to_be_bytes(), signed.as_bytes()] {
+                self.0.extend(iterate_byte_fragments(bytes));
+            }
+            for digits in [signed, masked] {
+                self.0.extend(iterate_digit_fragments(digits.as_bytes()));
+            }
         }
     }
 

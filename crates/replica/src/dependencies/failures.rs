@@ -97,6 +97,11 @@ impl ReplicaState {
                 Some(failed) if failed.state != EntryState::Discarding => {
                     entry.add_requirements([failed.sequence])
                 }
+                // Only the servers can make the refusal hold for a repetition.
+                _ if entry.reference.is_supplied && entry.is_queued() => {
+                    entry.state = EntryState::Cancelling(describe_blocking(ended.get_id()));
+                    break;
+                }
                 _ => return Err(describe_blocking(ended.get_id())),
             }
         }

@@ -270,3 +270,20 @@ fn no_prefix_of_the_journal_has_a_live_dependent_of_a_failed_entry() {
         }
     }
 }
+
+#[test]
+fn supplied_id_that_is_blocked_at_its_submission_is_cancelled() {
+    for is_supplied in [false, true] {
+        let mut driver = Driver::create(&MemoryStore::default(), [create_entry(1, 10)]);
+        let state = &mut driver.device.state;
+        state.track_failures(true);
+        refuse_entry(state, create_id(1));
+        state.forget_refused_entry(create_id(1));
+        let mut entry = create_entry(2, 10);
+        entry.reference.is_supplied = is_supplied;
+        let error_kind = state.enqueue_entry(entry).err().map(|error| error.kind);
+        let cancellation = state.find_entry(create_id(2)).and_then(|it| it.get_cancellation());
+        let expected = [!is_supplied, is_supplied].map(|it| it.then_some(ErrorKind::Blocked));
+        assert_eq!([error_kind, cancellation], expected);
+    }
+}
