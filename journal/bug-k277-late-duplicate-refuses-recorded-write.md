@@ -14,3 +14,6 @@ released that lease. The server decided the old request last, and stored its ref
 **Cost.** That refusal takes one more round trip.
 
 **Test.** `late_request_for_a_recording_does_not_refuse_a_recorded_write`.
+
+The device's cancellation carried a second sync, which downloaded a page twice and failed
+`expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox` in 10 of 60 runs. Beside a requested sync it now carries none.

@@ -1,6 +1,6 @@
 # K54: a refusal does not block a write without a local run
 
-Status: fixed
+Status: partly fixed. A browser limits only the instructions, so an endless query on growing values may still hang it. That has no test.
 
 ## Found by
 A model tester of the replica and outbox.

@@ -158,7 +158,13 @@ impl Device {
         {
             return Some(SyncKind::Implicit);
         }
-        entries.any(|entry| entry.mode == WriteMode::Checked).then_some(SyncKind::IfRefused)
+        // A cancellation is always refused, and its sync would download the requested one's pages again.
+        let has_requested_sync = kinds.iter().any(|kind| matches!(kind, SyncKind::Requested(_)));
+        entries
+            .any(|entry| {
+                entry.mode == WriteMode::Checked && (entry.is_queued() || !has_requested_sync)
+            })
+            .then_some(SyncKind::IfRefused)
     }
 
     /// Builds the exchange of `batch`, which may be empty.
