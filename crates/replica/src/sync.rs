@@ -263,7 +263,8 @@ impl ReplicaState {
         let is_requested = |pin: &Script| scripts.iter().any(|it| it.0.is_some() && it.1 == *pin);
         let pins = &self.ledger.pins;
         let is_current = transfer.snapshot.is_some_and(|it| Some(it.id.lsn) >= self.get_lsn());
-        let is_incomplete = transfer.is_truncated || attempt.has_unfinished_pin;
+        let is_incomplete =
+            transfer.is_truncated || transfer.has_dropped_page || attempt.has_unfinished_pin;
         is_current
             && !attempt.are_pins_traced
             && !pins.is_empty()

@@ -29,6 +29,8 @@ pub struct PageTransfer {
     pub is_truncated: bool,
     /// Why some page is not in the cache, although it has arrived.
     pub store_error: Option<lazypage_core::Error>,
+    /// Whether a delta has arrived whose base is no longer resident.
+    pub(crate) has_dropped_page: bool,
 }
 
 impl PageTransfer {
@@ -46,6 +48,7 @@ impl PageTransfer {
             received_bytes,
             is_truncated,
             store_error,
+            has_dropped_page: false,
         }
     }
 }
@@ -154,7 +157,9 @@ impl ReplicaState {
                     // A whole page may have been compressed together with its frame.
                     let max_bytes = snapshot.page_size.as_usize() / 2;
                     transfer.received_bytes += page.content.get_byte_count().min(max_bytes);
-                    pages.extend(self.decode_page(page, snapshot)?);
+                    let page = self.decode_page(page, snapshot)?;
+                    transfer.has_dropped_page |= page.is_none();
+                    pages.extend(page);
                 }
                 transfer.received.extend(pages.iter().map(|page| page.index));
                 if let Err(error) = self.cache.insert_pages(&pages, lsn) {
