@@ -4,6 +4,7 @@ use lazypage_client::{
     Error, ErrorKind, OutboxWrite, PendingWrite, Result, Script, Statement, TransactionId,
     WriteMode, WriteOptions, WriteResult, WriteState, WriteStatus,
 };
+use lazypage_replica::derive_retry_id;
 use rand::Rng;
 
 use crate::stress::{device::Device, ledger::find_key};
@@ -106,6 +107,13 @@ impl Device<'_> {
 
     fn report_refusal(&self, id: TransactionId, key: Option<i64>, error: &Error) {
         use ErrorKind::*;
+        // The retry is unknown, because another copy has forced the write. It must then have its row.
+        if error.kind == TransactionIdReused
+            && error.message.starts_with("a different write has been applied")
+            && self.ledger.is_forced(key)
+        {
+            return self.ledger.record_applied(key);
+        }
         self.context.increment_count(format!("refused_{}", error.kind));
         self.driver.history.record_refused(id);
         self.ledger.record_refused(key);
@@ -128,7 +136,7 @@ impl Device<'_> {
                 write.state != WriteState::Queued && !self.is_tracked(write.transaction_id)
             };
             let Some(write) = outbox.find(is_reported) else { return Ok(()) };
-            if may_retry && self.random.random() {
+            if may_retry && write.state != WriteState::Unknown && self.random.random() {
                 self.retry_write(&write)?;
             } else {
                 self.driver.replica.discard_write(write.transaction_id)?;
@@ -142,7 +150,10 @@ impl Device<'_> {
         let earlier_outbox = self.driver.replica.list_outbox();
         let script = write.script.as_ref().filter(|script| self.workload.permits_force(script));
         let (kind, result) = match (script, self.random.random_range(0..3)) {
-            (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
+            (Some(script), 0) => {
+                self.ledger.record_forced(find_key(script));
+                ("forced_writes", self.driver.replica.force_write(id).map(drop))
+            }
             (Some(script), 1) => ("repeated_writes", self.repeat_write(write, script)),
             _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
             _ => ("retried_writes", self.driver.replica.retry_write(id).map(drop)),
@@ -161,18 +172,26 @@ impl Device<'_> {
     /// Discards a write, and queues its SQL again under the same id.
     fn repeat_write(&self, write: &OutboxWrite, script: &Script) -> Result<()> {
         let (id, mode) = (write.transaction_id, write.mode);
-        let was_supplied = !self.context.supplied_ids.lock().insert(id);
-        let is_stale = write.error.as_ref().is_some_and(|it| it.kind == ErrorKind::StaleSnapshot);
+        let is_repeated = !self.context.supplied_ids.lock().insert(id);
+        // The retry of a write with a supplied id counts as supplied too.
+        let was_supplied = || {
+            const MAX_RETRY_COUNT: usize = 16;
+            is_repeated
+                || self.context.supplied_ids.lock().iter().any(|supplied| {
+                    let ids =
+                        std::iter::successors(Some(*supplied), |it| Some(derive_retry_id(*it)));
+                    ids.skip(1).take(MAX_RETRY_COUNT).any(|it| it == id)
+                })
+        };
         self.driver.replica.discard_write(id)?;
         let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
         match self.driver.replica.queue_script(&remove_recording(script), &options.with_mode(mode))
         {
-            // The servers have no record of that refusal, so a supplied id keeps its discard.
+            // A supplied id keeps its discard, so the write stays discarded.
             Err(error)
-                if was_supplied
-                    && is_stale
-                    && error.kind == ErrorKind::TransactionIdReused
-                    && error.message.contains("has been discarded") =>
+                if error.kind == ErrorKind::TransactionIdReused
+                    && error.message.contains("has been discarded")
+                    && was_supplied() =>
             {
                 Ok(())
             }
