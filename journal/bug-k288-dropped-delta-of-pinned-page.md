@@ -6,11 +6,11 @@ Status: fixed
 
 **How it showed.** After a power loss and a sync, a pinned query failed offline with `NotResident`.
 
-**Cause.** VACUUM had moved a pinned table to a page that the device declared as resident, and could not read. The device dropped
-that page's delta, and took the reply for complete.
+**Cause.** The device drops a delta whose base it has declared and cannot read, and took such a reply for complete. In the seed,
+VACUUM had just moved the pinned table. That this mechanism caused the seed's failure is inferred, since the fix changes the run.
 
 **Fix.** After a dropped delta, the device runs its pins before it moves.
 
 **Cost.** That trace, in this case only.
 
-**Test.** That seed, in `writes_on_one_read_token_have_no_conflict`. A change of the product can move the fault to another seed.
+**Test.** `reply_with_a_delta_without_its_base_moves_the_replica_only_after_the_pins_have_run`.

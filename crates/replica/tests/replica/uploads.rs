@@ -137,3 +137,18 @@ fn truncated_reply_moves_the_replica_only_after_the_device_has_run_its_pins() {
         2
     );
 }
+
+#[test]
+fn reply_with_a_delta_without_its_base_moves_the_replica_only_after_the_pins_have_run() {
+    use lazypage_core::{PageContent, PageDelta, wire::FetchedPage};
+    let mut driver = Driver::create(&MemoryStore::default(), []);
+    driver.device.state.set_pin("jobs", Some(create_script(0))).unwrap();
+    driver.device.request_sync(Vec::new(), None);
+    let (id, _) = driver.poll_exchange();
+    let delta = PageDelta::encode(&create_content(3, 1), &create_content(3, 2)).unwrap();
+    let page =
+        FetchedPage { index: 3, version: 2, content: PageContent::Delta { base_lsn: 1, delta } };
+    driver.send_reply(id, [Frame::Snapshot(create_snapshot(2)), Frame::Pages(vec![page])]);
+    assert_eq!(driver.device.state.get_lsn(), Some(1));
+    assert!(matches!(driver.device.poll_task(), Some(Task::TracePins { .. })));
+}
