@@ -22,3 +22,5 @@ A queued write visits up to 256 more pages. Without that limit, its cost would g
 
 ## Tests
 In `testing/cases/`: `known/k11_offline_read_violates_constraints`. `known/k11_duplicate_in_large_table` is expected to fail.
+
+The search first took two NULLs for duplicates, as a model tester found: `writes/offline_null_key_is_refused_as_duplicate`.

@@ -1,6 +1,6 @@
 # K287: a supplied id that was blocked at its submission commits when it is repeated
 
-Status: fixed
+Status: partly fixed. A `Blocked` for a void rowid is not recorded: `known/k287_id_blocked_by_void_rowid`.
 
 **Found by.** The black-box checker of the promises, under faults.
 

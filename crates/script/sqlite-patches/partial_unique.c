@@ -18,7 +18,8 @@ static int lazypage_is_field_equal(
   u32 headerSize, type = 0, position = getVarint32(aRecord, headerSize);
   u64 end = headerSize;
   Mem field;
-  if( headerSize>size ) return 0;
+  /* A unique index permits any number of NULLs. */
+  if( headerSize>size || (pValue->flags & MEM_Null) ) return 0;
   for(; iField>=0 && position<headerSize; iField--){
     position += getVarint32(&aRecord[position], type);
     end += sqlite3VdbeSerialTypeLen(type);
