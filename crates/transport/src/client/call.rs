@@ -88,6 +88,12 @@ fn has_endpoint(targets: &[Target], endpoint_index: usize) -> bool {
     targets.iter().any(|target| target.endpoint_index == endpoint_index)
 }
 
+/// Returns whether a node has refused the request, or its first write, with `Overloaded`.
+fn is_overload_refusal(result: &Result<(Attempt, Frame)>) -> bool {
+    matches!(result, Err(error) | Ok((_, Frame::Undecided { error, .. }))
+        if error.kind == ErrorKind::Overloaded)
+}
+
 impl CallState {
     /// Returns whether every endpoint has had its turn, and if so makes all eligible again.
     fn start_round_if_exhausted(&mut self, endpoint_count: usize) -> bool {
@@ -222,7 +228,7 @@ impl Call {
                         }
                     }
                     // A refused hedge must not cancel an attempt that a node has admitted.
-                    Err(Error { kind: ErrorKind::Overloaded, .. }) if !attempts.is_empty() => {
+                    result if is_overload_refusal(&result) && !attempts.is_empty() => {
                         acquisition = None;
                         continue;
                     }
@@ -303,6 +309,7 @@ impl Call {
                 }
                 let mut state = self.state.lock();
                 state.last_error = None;
+                state.active_targets.retain(|active| *active != target);
                 self.pool.record_answer(
                     self.volume.as_deref(),
                     target,

@@ -66,6 +66,26 @@ async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn overloaded_attempt_does_not_cancel_an_admitted_one() {
+    let error = error!(Overloaded, "no memory");
+    let undecided = Frame::Undecided { id: Default::default(), error: error.clone() };
+    for frames in [vec![undecided, Frame::Done], vec![Frame::Error(error)]] {
+        let cluster = TestCluster::start(2).await;
+        let transport = NativeTransport::new(&cluster.build_config(Protocol::Quic)).unwrap();
+        let handlers = &cluster.handlers;
+        handlers.iter().for_each(|handler| *handler.behavior.lock() = Behavior::Defer);
+        let reply = transport.start_call(build_envelope(1, 1), CallOptions::new(LONG_TIMEOUT));
+        wait_until(|| handlers.iter().all(|handler| handler.started_count.load(SeqCst) > 0)).await;
+        *handlers[0].behavior.lock() = Behavior::SendFrames(frames);
+        wait_until(|| handlers[0].finished_count.load(SeqCst) > 0).await;
+        // Lets the refusal arrive first. The other order must give the same reply.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        *handlers[1].behavior.lock() = Behavior::Answer;
+        verify_reply(reply, 1).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn call_survives_a_stopped_node() {
     for protocol in [Protocol::Quic, Protocol::Https] {
         let mut cluster = TestCluster::start(2).await;

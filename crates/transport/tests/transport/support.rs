@@ -55,6 +55,8 @@ pub enum Behavior {
     SendFrames(Vec<Frame>),
     /// Sends keep-alive frames until the call is cancelled.
     Stall,
+    /// Sends keep-alive frames until another behavior is set, and then follows that.
+    Defer,
     /// Sends nothing until the call is cancelled.
     Ignore,
     /// Ends the reply without `Done`.
@@ -115,9 +117,13 @@ impl ScriptedHandler {
         let (upload, reply_bytes) =
             parse_request(&request).expect("the request is not from this file");
         assert!(RANDOM_BYTES.starts_with(&upload.0), "the upload has changed");
+        while matches!(*self.behavior.lock(), Behavior::Defer) {
+            sink.send_frame(&Frame::KeepAlive).await?;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         let behavior = self.behavior.lock().clone();
         match &behavior {
-            Behavior::Answer | Behavior::Truncate => {}
+            Behavior::Answer | Behavior::Defer | Behavior::Truncate => {}
             Behavior::SendRowsFirst if reply_bytes as usize <= ROWS_BYTES => {}
             Behavior::SendRowsFirst => sink.send_frame(&build_frame(0, ROWS_BYTES)).await?,
             Behavior::Route(endpoint) => {
