@@ -65,9 +65,6 @@ pub struct SyncReport {
     pub snapshot: SnapshotInfo,
     /// The queued writes that were committed, each with the snapshot that it made.
     pub committed: Vec<(TransactionId, SnapshotId)>,
-    /// The retried writes that another copy of the replica had committed by force. They are not in
-    /// `committed`, since they may have stored other values than on this device.
-    pub forced: Vec<(TransactionId, SnapshotId)>,
     /// Every write in the outbox that is refused, blocked or unknown, including earlier ones.
     pub refused: Vec<OutboxWrite>,
     /// The pinned queries that failed on this snapshot, by name.
@@ -145,10 +142,7 @@ impl Replica {
 
     /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
     pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
-        let (report, _) =
-            self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?;
-        self.mark_report_delivered(&report);
-        Ok(report)
+        Ok(self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
     }
 
     /// Like [`Self::run_sync`], for a report that the application receives.
@@ -195,18 +189,13 @@ impl Replica {
             #[cfg(feature = "sql")]
             self.trace_pins()?;
         }
-        let list_commits = |is_forced: bool| {
-            Vec::from_iter(watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
-                Outcome::Committed { snapshot, rows } if rows.is_forced() == is_forced => {
-                    Some((*id, *snapshot))
-                }
-                _ => None,
-            }))
-        };
+        let committed = watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
+            Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
+            _ => None,
+        });
         let report = SyncReport {
             snapshot,
-            committed: list_commits(false),
-            forced: list_commits(true),
+            committed: committed.collect(),
             refused: Vec::new(),
             failed_pins,
             was_reset,
