@@ -48,5 +48,4 @@ These workloads also found K276 and K277.
 `resolutions` has no view, cascade, DROP, `script` write or discard, and keeps mine for each side effect. No workload has a device on the
 extension, a rolled-back cluster or tiny size limits.
 
-About 1 in 1,000 `sql` seeds fails because rowids decrease within one `script` write. A statement inserts a row on the server that it did not
-on the device, and so takes a surplus id, which is above the id that a later statement has shown. The checker assumes ascending ids. This is open.
+About 1 in 1,000 `sql` seeds failed because rowids can decrease within one `script` write (K289).

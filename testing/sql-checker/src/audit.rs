@@ -2,16 +2,18 @@
 
 mod dependencies;
 mod resolutions;
+mod serial_run;
 mod views;
 
 use std::collections::BTreeMap;
 
-use lazypage_client::{Lsn, Outcome, Value};
+use lazypage_client::{Lsn, Outcome};
+use serial_run::{collect_inserted_rowids, compare_with_serial_run};
 
 use crate::{
-    content::{Changes, Content, Row, RowId, mask_unchanged_columns},
+    content::{Changes, Content, mask_unchanged_columns},
     observer::Observer,
-    plain::{PlainDatabase, RowidsByTag},
+    plain::PlainDatabase,
     statements::SINGLE_ROW_TAG_PREFIX,
     workload::{Coverage, INITIAL_LSN, Log, Query, Workload, Write, WriteIndex},
 };
@@ -155,8 +157,8 @@ impl Audit<'_> {
         if is_resolved {
             self.check_resolved_commit(lsn, write, &changes);
         } else {
-            run_serially(previous, write, &changes);
-            let differences = previous.read_content().list_changes(&self.contents[&lsn]);
+            let differences =
+                compare_with_serial_run(previous, write, &changes, &self.contents[&lsn]);
             assert!(
                 differences.is_empty(),
                 "P9: (serial, committed) at LSN {lsn}: {differences:?}, after {write:?}"
@@ -201,48 +203,4 @@ fn compare_with_local_run(write: &Write, changes: &Changes) {
             assert!(*committed == rowids, "P9: {key:?} got rowid {committed:?} in {write:?}");
         }
     }
-}
-
-fn collect_inserted_rowids(changes: &Changes) -> RowidsByTag {
-    let mut rowids = RowidsByTag::new();
-    for ((table, id), (old, new)) in changes {
-        if let (RowId::Rowid(rowid), Some([tag @ Value::Text(text), ..])) = (id, new.as_deref())
-            && old.as_ref().is_none_or(|old| old[0] != *tag)
-        {
-            rowids.entry((table.to_string(), text.clone())).or_default().push_back(*rowid);
-        }
-    }
-    rowids
-}
-
-/// Runs `write` in plain SQLite, with the rowids that were committed.
-fn run_serially(database: &PlainDatabase, write: &Write, changes: &Changes) {
-    *database.rowids.lock() = collect_inserted_rowids(changes);
-    database.connection.execute_batch("BEGIN").unwrap();
-    for (index, statement) in write.statements.iter().enumerate() {
-        let rowids_before = database.rowids.lock().clone();
-        let result = database
-            .run_statement(&statement.render_for_plain_sqlite(), &statement.list_parameters());
-        if result.is_err() {
-            *database.rowids.lock() = rowids_before;
-        }
-        match write.results.as_ref().filter(|_| write.is_checked()) {
-            Some(results) => {
-                // RETURNING has no defined order.
-                let format_rows = |rows: &Vec<Row>| {
-                    let mut lines: Vec<_> = rows.iter().map(|row| format!("{row:?}")).collect();
-                    lines.sort();
-                    lines
-                };
-                let serial_rows = result.ok().map(|(_, rows)| format_rows(&rows));
-                assert!(
-                    results[index].as_ref().map(format_rows) == serial_rows,
-                    "P9: a serial run of statement {index} gives {serial_rows:?}: {write:?}"
-                );
-            }
-            None => assert!(result.is_ok(), "P9: {result:?} for statement {index} of {write:?}"),
-        }
-    }
-    let result = database.connection.execute_batch("COMMIT");
-    assert!(result.is_ok(), "P9: {result:?} at the end of {write:?}");
 }

@@ -12,7 +12,7 @@ use crate::{
     schema::Template,
 };
 
-/// The rowids of new rows, ascending, by table and tag.
+/// The rowids of new rows, by table and tag.
 pub type RowidsByTag = BTreeMap<(String, String), VecDeque<i64>>;
 
 /// Returns the file of the database that `sql` creates.

@@ -168,6 +168,24 @@ fn surplus_rows_on_the_server_do_not_move_the_ids_of_later_statements() {
 }
 
 #[test]
+fn surplus_rows_sort_after_the_shown_rows_of_their_write() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    let sql = "INSERT INTO job (name) VALUES ('first');
+        INSERT INTO job (name) SELECT name FROM draft WHERE job_id > 1;
+        INSERT INTO job (name) VALUES ('last')";
+    device.queue_write(sql, RunMode::RecordScript);
+    let query = "SELECT id FROM job WHERE id > 1 ORDER BY id";
+    let shown_rowids = list_integers(&mut device.volume, query);
+    assert_eq!(shown_rowids[1], shown_rowids[0] + 1, "no rowid lies between the shown ones");
+    server.query("INSERT INTO draft VALUES (2, 'a'), (3, 'b')");
+    device.commit_outbox(&mut server);
+    assert_eq!(list_integers(&mut server, query)[..2], shown_rowids);
+    let names = server.query("SELECT name FROM job WHERE id > 1 ORDER BY id");
+    assert_eq!(names, "'first';'last';'a';'b'");
+}
+
+#[test]
 fn write_that_never_ran_on_its_device_gets_the_same_ids_in_every_run() {
     let sql = format!(
         "{SERIES} INSERT INTO job (name) SELECT i FROM n; INSERT INTO job (name) VALUES (301)"
