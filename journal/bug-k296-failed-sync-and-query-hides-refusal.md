@@ -1,11 +1,15 @@
-# K296: failed sync and query hides refusal
+# K296: a failed read of `sync_and_query` hides a refusal
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. If the read of `sync_and_query` fails, a later write with a refused insert's rowid can reach another row.
+**Found by** a model tester of the clients.
 
+**How it showed.** The sync found a queued `strict` insert refused, and the read then failed for a renamed column. The application,
+which never saw the refusal, deleted its row by the shown rowid, and removed another device's row.
 
-- Promise: P7.4, W14 (sibling of K55). committed, was_reset and failed_pins are lost too.
-- Cause: bindings/python/src/replica.rs:98 and bindings/mobile/src/lib.rs sync_and_query (same code, not run) apply ? to the inner result after run_reported_sync has called list_failed_writes. Any error of the read does it; the case uses a renamed column.
+**Cause.** Listing the refusals marked them as reported. Python, Kotlin and Swift raise the read's error, and drop the report.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Fix.** Listing marks nothing. `mark_report_delivered` is a call's last step, and `sync_and_query` takes it only after a successful read.
+Until a later report, the DELETE is blocked.
+
+**Test.** `known/k296_failed_sync_and_query_hides_refusal`.

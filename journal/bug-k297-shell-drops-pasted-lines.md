@@ -1,11 +1,13 @@
-# K297: shell drops pasted lines
+# K297: the interactive shell drops pasted lines
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. The interactive shell drops the rest of a paste that starts with a dot command or `#`.
+**Found by** a model tester of the clients.
 
+**How it showed.** A paste began with a dot command or a `#` comment. Its BEGIN was dropped, so a DELETE committed and ROLLBACK failed.
 
-- Promise: docs/cli.md (siblings: K221, K77). A DELETE meant for a transaction commits, and ROLLBACK fails.
-- Cause: crates/cli/src/commands/shell.rs read_terminal passes a whole bracketed paste to handle_line as one line. Split it into lines. A dot command after SQL in one paste is also taken for SQL.
+**Cause.** The line editor returns a bracketed paste as one string, which the shell took for one line.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Fix.** The shell splits it into lines. A failure still skips the rest of the paste, which would otherwise commit a part of a transaction.
+
+**Test.** `known/k297_shell_drops_pasted_lines`.

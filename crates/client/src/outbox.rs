@@ -11,7 +11,7 @@ use lazypage_replica::{
     EntryState, OutboxEntry, ReplicaState, UploadProgress, WriteMode, derive_retry_id,
 };
 
-use crate::{PendingWrite, Replica};
+use crate::{PendingWrite, Replica, SyncReport};
 
 /// The state of a write in the outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,14 +111,17 @@ impl Replica {
             .collect()
     }
 
-    /// Like [`Self::list_outbox`], for the writes that are not `Queued`.
+    /// Like [`Self::list_outbox`], for the writes that are not `Queued`. They do not count as reported.
     pub(crate) fn list_failed_writes(&self) -> Vec<OutboxWrite> {
-        let mut shared = self.engine.lock_current();
-        let ids: HashSet<_> =
-            shared.state.iterate_failed_entries().map(OutboxEntry::get_id).collect();
-        shared.state.mark_failures_reported(|id| ids.contains(&id));
-        let state = &shared.state;
+        let state = &self.engine.lock_current().state;
         state.iterate_failed_entries().filter_map(|entry| describe_entry(state, entry)).collect()
+    }
+
+    /// Records that the application knows the refusals of `report`. Call it only when nothing can
+    /// keep the report from the application any more.
+    pub(crate) fn mark_report_delivered(&self, report: &SyncReport) {
+        let ids: HashSet<_> = report.refused.iter().map(|write| write.transaction_id).collect();
+        self.engine.lock().state.mark_failures_reported(|id| ids.contains(&id));
     }
 
     /// Returns the SQL and all parameters of the write `id`, if the outbox has them.

@@ -142,7 +142,10 @@ impl Replica {
 
     /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
     pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
-        Ok(self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
+        let (report, _) =
+            self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?;
+        self.mark_report_delivered(&report);
+        Ok(report)
     }
 
     /// Like [`Self::run_sync`], for a report that the application receives.

@@ -41,6 +41,13 @@ enum Command {
     Dot(String),
 }
 
+#[derive(PartialEq)]
+enum StopReason {
+    /// A command has failed on a terminal.
+    Failure,
+    Quit,
+}
+
 struct Shell<'a> {
     connection: Connection,
     volume: &'a str,
@@ -89,11 +96,16 @@ impl Shell<'_> {
                 (true, true) => format!("{}*> ", self.volume),
             };
             match editor.readline(&prompt) {
-                Ok(line) => {
-                    let line = line + "\n";
-                    entry += &line;
-                    if self.handle_line(&line)?.is_break() {
-                        return Ok(());
+                Ok(text) => {
+                    let text = text + "\n";
+                    entry += &text;
+                    // A paste has several lines. A failure skips the rest, which may be a COMMIT.
+                    for line in text.split_inclusive('\n') {
+                        match self.handle_line(line)? {
+                            ControlFlow::Continue(()) => {}
+                            ControlFlow::Break(StopReason::Failure) => break,
+                            ControlFlow::Break(StopReason::Quit) => return Ok(()),
+                        }
                     }
                     if self.input.is_empty() {
                         editor.add_history_entry(std::mem::take(&mut entry).trim())?;
@@ -109,47 +121,52 @@ impl Shell<'_> {
     /// The line editor would drop carriage returns and apply backspaces, in string literals too.
     fn read_pipe(&mut self) -> Result<()> {
         for line in read_lines(std::io::stdin().lock()) {
-            if self.handle_line(&line?)?.is_break() {
+            if self.handle_line(&line?)? == ControlFlow::Break(StopReason::Quit) {
                 break;
             }
         }
         let sql = self.input.take_text();
-        self.run_statements(&sql)?;
+        let _ = self.run_statements(&sql)?;
         self.finish_pipe()
     }
 
     /// `line` includes its line break.
-    fn handle_line(&mut self, line: &str) -> Result<ControlFlow<()>> {
+    fn handle_line(&mut self, line: &str) -> Result<ControlFlow<StopReason>> {
         let command = line.trim_start_matches(BYTE_ORDER_MARK).trim();
         if command.starts_with('.') && self.input.is_empty() {
             if matches!(command.split_whitespace().next(), Some(".q" | ".quit" | ".exit")) {
-                return Ok(ControlFlow::Break(()));
+                return Ok(ControlFlow::Break(StopReason::Quit));
             }
-            let _ = self.handle_command(Command::Dot(command.to_owned()))?;
+            return self.handle_command(Command::Dot(command.to_owned()));
         } else if command.starts_with('#') && self.input.is_empty() {
             // A comment, as in the `sqlite3` shell.
         } else if let Some(sql) = self.input.push_line(line)? {
-            self.run_statements(&sql)?;
+            return self.run_statements(&sql);
         }
         Ok(ControlFlow::Continue(()))
     }
 
     /// On a terminal, a failure skips the rest of `sql`, as in the `sqlite3` shell.
-    fn run_statements(&mut self, sql: &str) -> Result<()> {
+    fn run_statements(&mut self, sql: &str) -> Result<ControlFlow<StopReason>> {
         for sql in split_statements(sql) {
-            if self.handle_command(Command::Statement(sql.to_owned()))?.is_break() {
-                break;
+            let flow = self.handle_command(Command::Statement(sql.to_owned()))?;
+            if flow.is_break() {
+                return Ok(flow);
             }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
-    fn handle_command(&mut self, command: Command) -> Result<ControlFlow<()>> {
+    fn handle_command(&mut self, command: Command) -> Result<ControlFlow<StopReason>> {
         if !self.is_interactive {
             return self.handle_piped_command(command).map(ControlFlow::Continue);
         }
         let result = self.run_command(&command);
-        let flow = if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+        let flow = if result.is_ok() {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(StopReason::Failure)
+        };
         self.print_outcome(result)?;
         Ok(flow)
     }

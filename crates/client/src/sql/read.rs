@@ -95,7 +95,12 @@ impl Replica {
         let (report, rows) = self.run_reported_sync(replica.plan_sync_for_read(&script))?;
         let early_result = rows.map(|rows| (report.snapshot, rows));
         let start = self.engine.get_statistics();
-        Ok((report, replica.run_query(&script, options, early_result, start)))
+        let result = replica.run_query(&script, options, early_result, start);
+        // A caller that propagates the read's error drops the report.
+        if result.is_ok() {
+            self.mark_report_delivered(&report);
+        }
+        Ok((report, result))
     }
 
     /// Returns whether the server may compute the rows of the read `script`.
