@@ -11,15 +11,22 @@ from support_connectors import JOBS_SQL
 QUERY = "SELECT body FROM note"
 cluster = Cluster()
 for name, run_query in [
-    ("control: auto_sync", lambda replica: lazypage.Connection(replica, auto_sync=True).execute(QUERY)),
+    (
+        "control: auto_sync",
+        lambda replica: lazypage.Connection(replica, auto_sync=True).execute(QUERY),
+    ),
     ("sync_and_query", lambda replica: replica.sync_and_query(QUERY)),
 ]:
     volume = cluster.create_volume(JOBS_SQL)
     replica = cluster.open_resident_replica(volume)
     replica.set_offline(True)
-    rowid = replica.execute("INSERT INTO job(title) VALUES ('mine')", mode="strict").last_insert_rowid
+    rowid = replica.execute(
+        "INSERT INTO job(title) VALUES ('mine')", mode="strict"
+    ).last_insert_rowid
     with cluster.open_replica(volume) as other_replica:
-        other_replica.execute("INSERT INTO job(title) VALUES ('theirs'); ALTER TABLE note RENAME body TO content")
+        other_replica.execute(
+            "INSERT INTO job(title) VALUES ('theirs'); ALTER TABLE note RENAME body TO content"
+        )
     replica.set_offline(False)
     assert capture_error(run_query, replica)[1]
     error = capture_error(replica.execute, "DELETE FROM job WHERE id = ?", (rowid,))[1]

@@ -33,7 +33,9 @@ for name, paste in [
     volume = cluster.create_volume(JOBS_SQL)
     terminal, device = pty.openpty()
     command = [EXECUTABLE, "sql", volume, "--replica", cluster.create_path()]
-    process = subprocess.Popen(command, stdin=device, stdout=device, stderr=device, env={**os.environ, "TERM": "xterm"})
+    process = subprocess.Popen(
+        command, stdin=device, stdout=device, stderr=device, env={**os.environ, "TERM": "xterm"}
+    )
     for text in [f"\x1b[200~{paste}\x1b[201~", "DELETE FROM job;", "ROLLBACK;", ".quit"]:
         wait_for_prompt(terminal)
         os.write(terminal, f"{text}\r".encode())
