@@ -1,16 +1,18 @@
-# K303: raised retention applies write twice
+# K303: a write is applied twice after the outcome retention is raised
 
-Status: open
+Status: fixed
 
-Found by a model tester of the core. After an outcome retention below 7 days is raised, a write from before a first sync can be applied twice.
+**Found by** a model tester of the core.
 
-- Promise: B2, P2.4, P7.5. Found by tester core on 110fda1a; 2 of 2 runs, control passes.
-- Trigger: a `script` write is queued before its replica's first sync, and commits. Its outcome record expires under a retention
-  below 7 days. The operator raises `outcome_retention` or `lease`. A backup of the replica then syncs, and the write commits again.
-  By reading, a lost reply, or one leader with a longer setting than the others, does the same.
-- Cause: `run_exchange` (crates/node/src/operations/exchange.rs) passes the leader's current setting, `shard.get_outcome_retention()`,
-  to `bound_creation` (crates/sequencer/src/rules.rs). The records were dropped under the setting of their commits. This is a gap in the fix of K86.
-- Suggested fix: keep in the volume's replicated state the shortest `RetentionPeriods::record_ms` of its commits (at least those of the
-  last 7 days plus that period), and pass the minimum of that and the setting.
+**How it showed.** A `script` write from before a replica's first sync committed, and its record expired under a retention of 2 s.
+The operator restored the default. A backup of the replica then committed the write again.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Cause.** Such a write counts as new up to half of the retention (K86). That was the leader's current setting, not the one under
+which the record was dropped.
+
+**Fix.** A volume's state has the shortest retention of its commits, until the current one has passed since the last of them. The
+shorter of the two applies. This adds a field to the checkpoint. Records that an earlier release dropped left no such trace.
+
+**Cost.** For that time after a raise, such writes still become `unknown` as early as they did before it.
+
+**Test.** `known/k303_raised_retention_applies_write_twice`.

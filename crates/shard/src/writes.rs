@@ -133,8 +133,15 @@ impl Shard {
         self.lock_state().get_volume(volume_id).is_ok_and(|volume| volume.accepts_deltas())
     }
 
-    /// Returns how long outcome records are kept.
-    pub fn get_outcome_retention(&self) -> std::time::Duration {
+    /// Returns the age up to which the volume has all outcome records, also after a shorter setting.
+    pub fn get_complete_outcome_age(&self, volume_id: VolumeId) -> Result<std::time::Duration> {
+        let record_ms = self.lock_state().get_volume(volume_id)?.retention.get_shortest_record_ms();
+        let shortest = std::time::Duration::from_millis(record_ms.unwrap_or(u64::MAX));
+        Ok(self.get_outcome_retention().min(shortest))
+    }
+
+    /// Returns how long the outcome records of new commits are kept.
+    fn get_outcome_retention(&self) -> std::time::Duration {
         self.config.min_outcome_retention.max(self.config.lease_duration)
     }
 

@@ -69,7 +69,7 @@ pub async fn run_exchange(
                     script.time_ms,
                     context.node.clock.read_time_ms(),
                     device_time_ms,
-                    shard.get_outcome_retention(),
+                    shard.get_complete_outcome_age(volume_id)?,
                 );
             }
             loaded_writes.push(write);

@@ -141,6 +141,17 @@ impl Writer<'_> {
         }
     }
 
+    /// An overdue put is no outage: on slow storage it may be the caller's own, and still succeed.
+    async fn wait_for_storage_outage(&self) -> Error {
+        loop {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let mut faults = self.context.shard.list_storage_faults().into_iter();
+            if let Some(fault) = faults.find(|it| it.blocks_readiness && it.step != "put") {
+                return error!(Unavailable, "cannot stage the script's pages: {}", fault.message);
+            }
+        }
+    }
+
     async fn submit_long_script(
         &self,
         submission: Submission,
@@ -212,7 +223,12 @@ impl Writer<'_> {
         let decision = match result {
             Ok(ScriptOutput { rows, changes: Some(changes), .. }) if changes.has_more => {
                 let stage = Box::pin(self.stage_changes(&turn, &mut session, changes));
-                let change = self.context.wait_with_progress(stage, || true).await?;
+                let change = tokio::select! {
+                    biased;
+                    change = self.context.wait_with_progress(stage, || true) => change?,
+                    // The other writers need the turn, and no object storage.
+                    error = self.wait_for_storage_outage(), if !is_migration => return Err(error),
+                };
                 turn.propose_commit(change, PageList::new(), rows)
             }
             result => turn.propose_result(result),

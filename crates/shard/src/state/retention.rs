@@ -88,6 +88,15 @@ pub(crate) struct Retention {
     last_hourly_ms: u64,
     /// Counts the changes that may have made stored data collectable.
     release_count: u64,
+    #[serde(with = "lazypage_core::version2::added_field")]
+    shortest_record_period: Option<RecordPeriod>,
+}
+
+/// The time for which commits have kept their outcome records.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct RecordPeriod {
+    record_ms: u64,
+    last_commit_ms: u64,
 }
 
 impl Retention {
@@ -103,6 +112,11 @@ impl Retention {
     /// Returns the LSN from which every outcome record is kept.
     pub fn get_record_floor(&self) -> Lsn {
         self.record_floor.get_lsn().min(self.get_snapshot_floor())
+    }
+
+    /// Returns the shortest time for which a recent commit has kept its outcome record.
+    pub fn get_shortest_record_ms(&self) -> Option<u64> {
+        self.shortest_record_period.map(|period| period.record_ms)
     }
 
     pub fn get_release_count(&self) -> u64 {
@@ -135,6 +149,14 @@ impl Retention {
         let lsn = previous.id.lsn;
         self.snapshot_floor.schedule_step(lsn + 1, time.clock_ms, periods.snapshot_ms);
         self.record_floor.schedule_step(lsn + 1, time.clock_ms, periods.record_ms);
+        // A shorter period counts until the current one would have dropped its records too.
+        if self.shortest_record_period.is_none_or(|shortest| {
+            periods.record_ms <= shortest.record_ms
+                || time.clock_ms.saturating_sub(shortest.last_commit_ms) >= periods.record_ms
+        }) {
+            self.shortest_record_period =
+                Some(RecordPeriod { record_ms: periods.record_ms, last_commit_ms: time.clock_ms });
+        }
         if periods.hourly_ms > 0 && time.clock_ms >= self.last_hourly_ms + HOUR_MS {
             self.last_hourly_ms = time.clock_ms;
             self.pins.add_reference(previous);
@@ -287,6 +309,9 @@ impl Retention {
         self.lease_deadline_ms = self.lease_deadline_ms.map(translate);
         self.snapshot_floor.translate_deadlines(translate);
         self.record_floor.translate_deadlines(translate);
+        if let Some(period) = &mut self.shortest_record_period {
+            period.last_commit_ms = translate(period.last_commit_ms);
+        }
         for snapshot in &mut self.hourly_snapshots {
             snapshot.deadline_ms = translate(snapshot.deadline_ms);
         }
