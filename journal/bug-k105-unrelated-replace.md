@@ -15,6 +15,10 @@ commit reports up to eight separate ranges per table. A resolved write is checke
 
 **What failed.** Taking equal unassigned columns as proof of the same row let KeepMine change an unrelated row with default values.
 
+**Second fix.** The two oldest ranges were merged, however distant, and a row that was replaced repeatedly took a range each
+time. So 129 REPLACEs that alternate between rows 1 and 2000 listed every row between them. A reuse now replaces the earlier ones
+that it covers, and the closest two of the older half are merged (`row_between_frequently_or_densely_reused_ones_is_not_listed`).
+
 **What remains.** A table keeps 128 ranges (at first 16) and merges older ones. A changed row within a merged range is listed as
 deleted, so it can only keep theirs or be forced. A replaced and an updated row have the same pages, so an exact answer needs a
 record of every reuse in the shard's memory and checkpoints. Treating a merged range as not reused is the attempt that failed

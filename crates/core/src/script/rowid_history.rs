@@ -5,7 +5,8 @@
 //!
 //! Invariant: if a row existed at `base_lsn`, and a later commit inserted its rowid,
 //! [`RowidHistory::find_reused_since`] contains that rowid. It may contain others too.
-//! Conversely, a rowid that [is reassigned](ReusedRowids::is_reassigned) has certainly lost its row.
+//! Conversely, a rowid that [is reassigned](ReusedRowids::is_reassigned) has certainly lost its row,
+//! except in the result of [`ReusedRowids::abbreviate`].
 
 use std::collections::BTreeMap;
 
@@ -16,8 +17,10 @@ use crate::Lsn;
 
 /// Beyond this, the history starts again.
 const MAX_TABLE_COUNT: usize = 256;
-/// Beyond this, the two oldest reuses of a table are merged.
+/// Beyond this, two of the older reuses of a table are merged.
 const MAX_REUSE_COUNT: usize = 128;
+/// The ranges of each kind in a conflict. It leaves one for every table.
+const MAX_REPORTED_RANGE_COUNT: usize = MAX_TABLE_COUNT;
 
 /// A commit lists this many separate ranges of a table's inserts, and merges further ones.
 const MAX_INSERT_RANGE_COUNT: usize = 8;
@@ -50,6 +53,11 @@ impl Bounds {
 
     fn intersect(self, other: Self) -> Option<Self> {
         Some(Self(self.0.max(other.0), self.1.min(other.1))).filter(|it| it.0 <= it.1)
+    }
+
+    /// Counts the rowids between this range and `next`, which does not start before it.
+    fn count_gap(self, next: Self) -> u64 {
+        next.0.max(self.1).abs_diff(self.1).saturating_sub(1)
     }
 }
 
@@ -177,6 +185,27 @@ struct TableHistory {
     assignments: Vec<(Lsn, Bounds)>,
 }
 
+impl TableHistory {
+    fn add_reuse(&mut self, lsn: Lsn, reused: Bounds) {
+        // Every base that precedes an earlier reuse precedes this one too.
+        self.reuses.retain(|(_, range)| range.intersect(reused) != Some(*range));
+        self.reuses.push((lsn, reused));
+        if self.reuses.len() <= MAX_REUSE_COUNT {
+            return;
+        }
+        // A merged range has the later LSN, so the newer half stays exact for recent bases.
+        let get_range = |index: usize| self.reuses[index].1;
+        let mut indexes: [usize; MAX_REUSE_COUNT / 2] = std::array::from_fn(|index| index);
+        indexes.sort_unstable_by_key(|&index| (get_range(index).0, index));
+        let closest =
+            indexes.windows(2).min_by_key(|pair| get_range(pair[0]).count_gap(get_range(pair[1])));
+        if let Some(&[left, right]) = closest {
+            self.reuses[left.max(right)].1 = get_range(left).merge(Some(get_range(right)));
+            self.reuses.remove(left.min(right));
+        }
+    }
+}
+
 /// The summary of a volume's [`RowidChanges`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowidHistory {
@@ -229,11 +258,7 @@ impl RowidHistory {
                 let remainders = (history.assignments.iter())
                     .flat_map(|(lsn, range)| range.subtract(reused).map(|it| (*lsn, it)));
                 history.assignments = remainders.take(MAX_REUSE_COUNT).collect();
-                history.reuses.push((lsn, reused));
-                if history.reuses.len() > MAX_REUSE_COUNT {
-                    let (_, oldest) = history.reuses.remove(0);
-                    history.reuses[0].1 = history.reuses[0].1.merge(Some(oldest));
-                }
+                history.add_reuse(lsn, reused);
             }
         }
         for Bounds(_, rowid) in changes.tables.iter().filter_map(|table| table.reserved) {
@@ -358,18 +383,36 @@ impl ReusedRowids {
         self.is_complete && self.reuses.is_empty()
     }
 
-    /// Returns a superset that is small enough for an outcome record.
+    /// Returns a superset that is small enough for an outcome record. A resolution stops the check of
+    /// this period, so the assignments are a superset too: one that is omitted would be lost.
     pub fn abbreviate(&self) -> Self {
-        let mut reuses = self.reuses.clone();
-        if reuses.len() > MAX_TABLE_COUNT {
-            reuses.dedup_by(|(table, bounds), (first_table, merged)| {
-                *merged = merged.merge((table == first_table).then_some(*bounds));
-                table == first_table
-            });
-        }
-        let assignments = self.assignments.iter().take(MAX_TABLE_COUNT).copied().collect();
+        let [reuses, assignments] = [&self.reuses, &self.assignments].map(|it| reduce_ranges(it));
         Self { reuses, assignments, replaced_tables: None, ..*self }
     }
+}
+
+/// Returns a superset of `ranges` within [`MAX_REPORTED_RANGE_COUNT`], by closing the smallest gaps.
+fn reduce_ranges(ranges: &[(TableHash, Bounds)]) -> Vec<(TableHash, Bounds)> {
+    let close_gaps = |ranges: &mut Vec<(TableHash, Bounds)>, max_gap: u64, max_count: usize| {
+        let mut range_count = ranges.len();
+        ranges.dedup_by(|(table, next), (previous_table, previous)| {
+            let is_merged = range_count > max_count
+                && table == previous_table
+                && previous.count_gap(*next) <= max_gap;
+            *previous = previous.merge(is_merged.then_some(*next));
+            range_count -= usize::from(is_merged);
+            is_merged
+        });
+    };
+    let mut ranges = ranges.to_vec();
+    ranges.sort_unstable_by_key(|(table, bounds)| (*table, bounds.0));
+    close_gaps(&mut ranges, 0, 0);
+    for shift in (0..u64::BITS).rev() {
+        if ranges.len() > MAX_REPORTED_RANGE_COUNT {
+            close_gaps(&mut ranges, u64::MAX >> shift, MAX_REPORTED_RANGE_COUNT);
+        }
+    }
+    ranges
 }
 
 fn contains_rowid(ranges: &[(TableHash, Bounds)], table: &str, rowid: i64) -> bool {
@@ -429,6 +472,51 @@ mod tests {
                     prop_assert!(old.zip(*new).is_none() || old == new || reused.contains("job", rowid));
                 }
             }
+        }
+    }
+
+    /// Commits the replacement of `rowid` of `table` by a row to which SQLite has assigned it.
+    fn reassign_rowid(history: &mut RowidHistory, lsn: Lsn, table: &str, rowid: i64) {
+        let mut changes = RowidChanges::create_empty();
+        changes.add_delete(table, rowid);
+        changes.add_insert(table, rowid);
+        changes.add_assignment(table, rowid);
+        history.apply_commit(lsn, &changes);
+    }
+
+    proptest! {
+        #[test]
+        fn merged_ranges_cover_every_reuse(
+            commits in prop::collection::vec(
+                (0..4usize, prop_oneof![-3000..3000i64, any::<i64>()]),
+                300..800,
+            ),
+            base_lsn in 1..300u64,
+        ) {
+            const TABLES: [&str; 4] = ["job", "note", "part", "visit"];
+            let mut history = RowidHistory::default();
+            for (lsn, &(table_index, rowid)) in (1..).zip(&commits) {
+                reassign_rowid(&mut history, lsn, TABLES[table_index], rowid);
+            }
+            let reused = history.find_reused_since(base_lsn);
+            let report = reused.abbreviate();
+            prop_assert!(report.reuses.len().max(report.assignments.len()) <= MAX_REPORTED_RANGE_COUNT);
+            for &(table_index, rowid) in &commits[base_lsn as usize..] {
+                let table = TABLES[table_index];
+                prop_assert!(reused.is_listed(table, rowid) && report.is_listed(table, rowid));
+                prop_assert!(report.is_reassigned(table, rowid) || !reused.is_reassigned(table, rowid));
+            }
+        }
+    }
+
+    #[test]
+    fn row_between_frequently_or_densely_reused_ones_is_not_listed() {
+        let frequent_rowids = Vec::from_iter([1, 2000].into_iter().cycle().take(1000));
+        let dense_rowids = Vec::from_iter((0..300).flat_map(|it| [2 * it, 2000 + 2 * it]));
+        for rowids in [frequent_rowids, dense_rowids] {
+            let mut history = RowidHistory::default();
+            (2..).zip(rowids).for_each(|(lsn, it)| reassign_rowid(&mut history, lsn, "job", it));
+            assert!(!history.find_reused_since(1).abbreviate().is_listed("job", 900));
         }
     }
 
