@@ -339,17 +339,6 @@ class VolumeChecker:
         is_idempotent = self.invocations[event["operation"]]["workload"] == "flag"
         return event["lsn"] == commit_lsn or (is_idempotent and commit_lsn is None)
 
-    def has_competing_force(self, operation_id: str) -> bool:
-        """Returns whether one process has forced the operation, and another has retried it."""
-        forcing_ids: set[str] = set()
-        retrying_ids: set[str] = set()
-        for event in self.events_by_type["resubmit"]:
-            if (event["action"], event["operation"]) == ("force", operation_id):
-                forcing_ids.add(event["process"])
-            elif operation_id in (event["operation"], *event["blocked"]):
-                retrying_ids.add(event["process"])
-        return any(retrying_ids - {process_id} for process_id in forcing_ids)
-
     def check_outcome_expiry(self, event: Event) -> None:
         """Checks that the snapshot of an unknown write was superseded at least a lease ago."""
         first_lsn = self.invocations.get(event["operation"], {}).get("first_lsn")
@@ -388,15 +377,9 @@ class VolumeChecker:
             if event["error"] == "TransactionIdReused":
                 self.counts["competing resolutions checked"] += 1
                 if not (
-                    (
-                        self.resolutions[event["operation"]]
-                        or self.has_competing_force(event["operation"])
-                    )
-                    and event["operation"] in self.commit_lsns
+                    self.resolutions[event["operation"]] and event["operation"] in self.commit_lsns
                 ):
-                    self.add_violation(
-                        "UnfoundedRefusal", "no resolution or force committed", event
-                    )
+                    self.add_violation("UnfoundedRefusal", "no resolution has committed", event)
         for event in self.events_by_type["outcome"]:
             self.counts["outcome lookups checked"] += 1
             if "lsn" in event and not self.matches_commit(event):

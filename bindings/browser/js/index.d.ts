@@ -79,6 +79,8 @@ export interface WriteOptions extends QueueOptions {
 
 export interface WriteResult extends Rows, Statistics {
   status: "read" | "committed" | "queued";
+  /** Whether this is a retry that another copy of the replica had applied by force. */
+  isForced: boolean;
   lsn: number;
   transactionId: string;
 }
@@ -160,6 +162,8 @@ export interface OutboxWrite {
 export interface SyncResult extends Statistics {
   lsn: number;
   committed: { transactionId: string; lsn: number }[];
+  /** The retried writes that another copy of the replica had committed by force. */
+  forced: { transactionId: string; lsn: number }[];
   /** Every write in the outbox that is not `queued`. */
   conflicts: OutboxWrite[];
   failedPins: { name: string; message: string }[];

@@ -206,6 +206,7 @@ impl WriteCall<'_> {
             rows,
             transaction_id: Some(id),
             read_token: None,
+            is_forced: false,
             attempt_count: 1,
             statistics: replica.get_statistics().subtract_earlier(start_statistics),
         })

@@ -317,6 +317,8 @@ pub struct SyncReport {
     /// Whether the pages of a re-created volume were discarded.
     pub was_reset: bool,
     pub statistics: Statistics,
+    /// The retried writes that another copy of the replica had committed by force.
+    pub forced_ids: Vec<String>,
 }
 
 impl From<client::SyncReport> for SyncReport {
@@ -324,6 +326,7 @@ impl From<client::SyncReport> for SyncReport {
         Self {
             lsn: report.snapshot.id.lsn,
             committed_ids: report.committed.iter().map(|(id, _)| id.to_string()).collect(),
+            forced_ids: report.forced.iter().map(|(id, _)| id.to_string()).collect(),
             conflicts: report.refused.into_iter().map(Into::into).collect(),
             failed_pins: report.failed_pins.into_iter().map(|(name, _)| name).collect(),
             was_reset: report.was_reset,

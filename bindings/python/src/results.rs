@@ -63,6 +63,7 @@ pub struct WriteResult {
     is_truncated: bool,
     last_insert_rowid: Option<i64>,
     transaction_id: Option<String>,
+    is_forced: bool,
     attempt_count: u32,
 }
 
@@ -76,6 +77,7 @@ impl WriteResult {
             is_truncated: result.rows.is_truncated,
             last_insert_rowid: Some(result.rows.last_insert_rowid).filter(|&rowid| rowid != 0),
             transaction_id: result.transaction_id.map(|id| id.to_string()),
+            is_forced: result.is_forced,
             attempt_count: result.attempt_count,
         })
     }
@@ -138,6 +140,7 @@ pub fn convert_writes(
 pub struct SyncReport {
     lsn: u64,
     committed: Vec<(String, u64)>,
+    forced: Vec<(String, u64)>,
     conflicts: Vec<Py<OutboxWrite>>,
     failed_pins: Vec<(String, String)>,
     was_reset: bool,
@@ -152,6 +155,7 @@ impl SyncReport {
         Ok(Self {
             lsn: report.snapshot.id.lsn,
             committed: report.committed.iter().map(|(id, it)| (id.to_string(), it.lsn)).collect(),
+            forced: report.forced.iter().map(|(id, it)| (id.to_string(), it.lsn)).collect(),
             conflicts: convert_writes(py, &report.refused)?,
             failed_pins: failed_pins.map(|(name, error)| (name, error.to_string())).collect(),
             was_reset: report.was_reset,

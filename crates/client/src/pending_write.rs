@@ -93,7 +93,10 @@ impl Engine {
             Outcome::Refused(_) => return None,
         };
         let queued = WriteResult::create_queued(id, Some(lsn), self.get_statistics());
-        Some(PendingWrite::create_finished(self, WriteResult { status, rows, ..queued }))
+        Some(PendingWrite::create_finished(
+            self,
+            WriteResult { status, is_forced: rows.is_forced(), rows, ..queued },
+        ))
     }
 
     /// Stores `entry` durably, and sends it if the submission is online.
@@ -173,6 +176,7 @@ impl PendingWrite {
         let mut local = WriteResult::create_queued(id, shared.state.get_lsn(), statistics);
         let entry = shared.state.find_entry(id)?;
         let rows = entry.rows.as_deref().map_or_else(Rows::create_unknown, Rows::clone);
+        local.is_forced = rows.is_forced();
         local.rows = Rows { effects: None, ..rows };
         let watcher = match entry.state.clone() {
             EntryState::Queued | EntryState::Cancelling(_) | EntryState::Discarding => {
@@ -233,6 +237,7 @@ impl PendingWrite {
                 return Err(error.clone());
             }
         };
+        result.is_forced = rows.is_forced();
         if !is_local_run {
             result.rows = Rows { effects: None, ..rows.clone() };
         }

@@ -65,6 +65,9 @@ pub struct SyncReport {
     pub snapshot: SnapshotInfo,
     /// The queued writes that were committed, each with the snapshot that it made.
     pub committed: Vec<(TransactionId, SnapshotId)>,
+    /// The retried writes that another copy of the replica had committed by force. They are not in
+    /// `committed`, since they may have stored other values than on this device.
+    pub forced: Vec<(TransactionId, SnapshotId)>,
     /// Every write in the outbox that is refused, blocked or unknown, including earlier ones.
     pub refused: Vec<OutboxWrite>,
     /// The pinned queries that failed on this snapshot, by name.
@@ -192,13 +195,18 @@ impl Replica {
             #[cfg(feature = "sql")]
             self.trace_pins()?;
         }
-        let committed = watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
-            Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
-            _ => None,
-        });
+        let list_commits = |is_forced: bool| {
+            Vec::from_iter(watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
+                Outcome::Committed { snapshot, rows } if rows.is_forced() == is_forced => {
+                    Some((*id, *snapshot))
+                }
+                _ => None,
+            }))
+        };
         let report = SyncReport {
             snapshot,
-            committed: committed.collect(),
+            committed: list_commits(false),
+            forced: list_commits(true),
             refused: Vec::new(),
             failed_pins,
             was_reset,

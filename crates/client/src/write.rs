@@ -67,6 +67,9 @@ pub struct WriteResult {
     pub lsn: Lsn,
     /// The rows of the last statement. A write that has not run yet has none.
     pub rows: Rows,
+    /// Whether this is a retry that another copy of the replica had applied by force. It may have
+    /// stored other values than on this device, and `rows` are those of the force.
+    pub is_forced: bool,
     /// Set unless the status is `Read`.
     pub transaction_id: Option<TransactionId>,
     /// Set if the status is `Read`.
@@ -89,6 +92,7 @@ impl WriteResult {
             rows: Rows::default(),
             transaction_id: Some(id),
             read_token: None,
+            is_forced: false,
             attempt_count: 1,
             statistics,
         }

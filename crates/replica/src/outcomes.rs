@@ -5,7 +5,10 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{Error, ErrorKind, Outcome, TransactionId, error, script::Rows};
+use lazypage_core::{
+    Error, ErrorKind, Outcome, TransactionId, error,
+    script::{Rows, RunEffects},
+};
 
 use crate::{
     EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision, ledger::Change,
@@ -29,24 +32,22 @@ impl ReplicaState {
         error.with_transaction_id(entry.get_id())
     }
 
-    /// Returns whether `entry` is a retry with conditions, and `rows` are of a run without them. Another
+    /// Returns whether `entry` is a retry with a condition that the run of `effects` lacked. Another
     /// copy of the replica has then forced the write, which keeps its id and digest.
-    fn is_result_of_force(&self, entry: &OutboxEntry, rows: &Rows) -> bool {
+    fn is_result_of_force(&self, entry: &OutboxEntry, effects: &RunEffects) -> bool {
         let has_token =
             || matches!(self.load_script_skeleton(entry), Ok(Some(it)) if it.based_on.is_some());
         entry.is_retry
             && entry.is_queued()
-            && rows.effects.as_ref().is_some_and(|effects| effects.is_unconditional)
-            && (entry.mode != WriteMode::Script || has_token())
+            && ((effects.lacks_expectations && entry.mode != WriteMode::Script)
+                || (effects.lacks_read_token && has_token()))
     }
 
     /// Applies the server's final answer for `id`.
     pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
         let mut outcome = match outcome {
-            Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. }
-                if entry.has_obsolete_request || self.is_result_of_force(entry, &rows) =>
-            {
+            Outcome::Committed { .. } | Outcome::Unchanged { .. } if entry.has_obsolete_request => {
                 return self.fail_entry(id, describe_other_resolution(id));
             }
             Outcome::Refused(error) if error.kind == ErrorKind::TransactionIdReused => {
@@ -78,6 +79,9 @@ impl ReplicaState {
                 return self.fail_entry(id, state);
             }
         };
+        if let Some(effects) = &mut rows.effects {
+            effects.is_forced = self.is_result_of_force(entry, effects);
+        }
         let mut applied = OutboxEntry { state, ..entry.clone() };
         if *rows == Rows::default() {
             // Raw pages have committed, or pages that release 0.2.0 has sent.

@@ -16,6 +16,7 @@ use lazypage_core::{
     script::{ReuseCheck, ScriptAccesses},
     wire::WriteRef,
 };
+use void_rowids::keep_only_insert_expectations;
 pub(crate) use void_rowids::{
     InsertedRows, VoidRowid, collect_integers, collect_stated_integers, find_value_integers,
     may_read_table,
@@ -86,9 +87,8 @@ impl ReplicaState {
                         statement.expect.as_ref().is_none_or(|it| it.tables.is_empty());
                 }
             }
-            // Without its expectations, a `strict` insert would get another rowid.
             match self.is_native_rowid_named(id, script)? {
-                true => script.based_on = None,
+                true => keep_only_insert_expectations(script),
                 false => script.clear_expectations(),
             }
             (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);

@@ -84,7 +84,8 @@ pub struct EffectTracker {
     /// Set by CREATE TABLE AS, whose rows no hook reports.
     has_unreported_rows: bool,
     is_recording: bool,
-    is_unconditional: bool,
+    lacks_expectations: bool,
+    lacks_read_token: bool,
     /// By root page: the last rowid that SQLite's own rule has chosen.
     native_rowids: BTreeMap<u32, i64>,
     shown_rows: Vec<ShownRow>,
@@ -122,10 +123,10 @@ impl EffectTracker {
             script.get_shown_inserts().iter().filter(|_| options.mode != RunMode::RecordChecked);
         (options.mode != RunMode::Plain).then(|| Self {
             is_recording: options.mode.is_recording(),
-            is_unconditional: options.mode == RunMode::Verify
+            lacks_expectations: options.mode == RunMode::Verify
                 && !options.skip_row_guards
-                && script.based_on.is_none()
-                && script.statements.iter().all(|statement| statement.expect.is_none()),
+                && script.statements.iter().any(|statement| statement.expect.is_none()),
+            lacks_read_token: options.mode == RunMode::Verify && script.based_on.is_none(),
             shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),
             ..Self::default()
         })
@@ -327,7 +328,9 @@ impl EffectTracker {
         let effects = RunEffects {
             tables,
             highest_surplus_rowid: self.highest_surplus_rowid,
-            is_unconditional: self.is_unconditional,
+            lacks_expectations: self.lacks_expectations,
+            lacks_read_token: self.lacks_read_token,
+            is_forced: false,
         };
         TrackedEffects {
             effects: (!self.has_unreported_rows).then(|| Box::new(effects)),

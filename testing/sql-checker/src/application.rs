@@ -252,7 +252,9 @@ impl<M: Machine> Application<M> {
             self.recorder.record_sync(start_time, &report.snapshot);
             (self.lacks_lease, self.may_have_discarded_write) = (false, false);
         }
-        for (id, snapshot) in report.committed.iter().filter(|(_, it)| it.lsn > INITIAL_LSN) {
+        for (id, snapshot) in
+            report.committed.iter().chain(&report.forced).filter(|(_, it)| it.lsn > INITIAL_LSN)
+        {
             self.workload.log.lock().get_fate(*id).reported_lsns.push(snapshot.lsn);
             self.acknowledged_lsn = self.acknowledged_lsn.max(snapshot.lsn);
         }

@@ -210,6 +210,8 @@ class WriteResult:
     """Whether `rows` is missing, because a repetition was answered from the outcome record."""
     last_insert_rowid: int | None
     transaction_id: str | None
+    is_forced: bool
+    """Whether this is a retry that another copy of the replica had applied by force."""
     attempt_count: int
 
 @final
@@ -266,6 +268,8 @@ class SyncReport:
     lsn: int
     committed: list[tuple[str, int]]
     """The transaction id and LSN of each queued write that was committed."""
+    forced: list[tuple[str, int]]
+    """The retried writes that another copy of the replica had committed by force."""
     conflicts: list[OutboxWrite]
     """Every write that is refused, blocked or unknown, including earlier ones."""
     failed_pins: list[tuple[str, str]]

@@ -75,7 +75,14 @@ pub fn run_sync_command(replica: &Replica) -> Result<Report> {
     }
     let lsn = sync.snapshot.id.lsn;
     let mut json = add_statistics(convert_sync_report(&sync), replica.get_statistics());
-    let text = format!("synced to LSN {lsn}; {} queued write(s) committed\n", sync.committed.len());
+    let mut text =
+        format!("synced to LSN {lsn}; {} queued write(s) committed\n", sync.committed.len());
+    for (id, snapshot) in &sync.forced {
+        text += &format!(
+            "another copy of this replica has forced write {id}, at LSN {}\n",
+            snapshot.lsn
+        );
+    }
     if sync.refused.is_empty() {
         return Ok(Report::new(json, text));
     }
@@ -129,7 +136,15 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
                 pending.ok_or_else(|| lazypage_core::error!(Internal, "write {id} is lost"))?;
             let result = if offline { pending.get_local_result() } else { pending.wait()? };
             replica.wait_for_own_writes();
-            Ok(Report::new(convert_write_result(&result), format_result(&result)))
+            let note = if result.is_forced {
+                "another copy of this replica has forced this write\n"
+            } else {
+                ""
+            };
+            Ok(Report::new(
+                convert_write_result(&result),
+                format!("{note}{}", format_result(&result)),
+            ))
         }
         OutboxCommand::Discard { replica, transaction_id } => {
             replica.open_replica(global)?.discard_write(transaction_id)?;

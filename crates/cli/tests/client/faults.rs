@@ -197,7 +197,7 @@ fn recreated_volume_is_reported_and_none_of_its_pages_is_reused() {
 }
 
 /// Creates a volume at LSN 2, on a cluster that retains only leased and named snapshots.
-fn create_volume_without_retention() -> Volume {
+pub fn create_volume_without_retention() -> Volume {
     let tuning = Tuning { retention: Duration::ZERO, ..Tuning::default() };
     let cluster = start_cluster(ClusterOptions { tuning, ..ClusterOptions::for_tests() });
     let volume = Volume::create_on(cluster, JOBS_SQL);
@@ -205,7 +205,7 @@ fn create_volume_without_retention() -> Volume {
     volume
 }
 
-fn expire_old_snapshots(volume: &Volume) {
+pub fn expire_old_snapshots(volume: &Volume) {
     for lease in volume.admin.list_leases(&volume.name).unwrap() {
         volume.admin.revoke_lease(&volume.name, lease.lease_id).unwrap();
     }

@@ -136,16 +136,22 @@ pub fn convert_outbox(writes: &[OutboxWrite]) -> Json {
 
 /// Converts the result of a sync.
 pub fn convert_sync_report(report: &SyncReport) -> Json {
-    let SyncReport { snapshot, committed, refused, failed_pins, was_reset, statistics } = report;
-    let committed = committed
-        .iter()
-        .map(|(id, snapshot)| json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn }));
+    let SyncReport { snapshot, committed, forced, refused, failed_pins, was_reset, statistics } =
+        report;
+    let [committed, forced] = [committed, forced].map(|commits| {
+        Json::from_iter(
+            commits
+                .iter()
+                .map(|(id, it)| json!({ "transaction_id": id.to_string(), "lsn": it.lsn })),
+        )
+    });
     let failed_pins = failed_pins
         .iter()
         .map(|(name, error)| json!({ "name": name, "message": error.to_string() }));
     let json = json!({
         "lsn": snapshot.id.lsn,
-        "committed": committed.collect::<Json>(),
+        "committed": committed,
+        "forced": forced,
         "conflicts": convert_outbox(refused),
         "failed_pins": failed_pins.collect::<Json>(),
         "was_reset": was_reset,
@@ -168,13 +174,22 @@ pub fn convert_query_result(result: &crate::QueryResult) -> Json {
 
 /// Converts the result of a transaction that may write.
 pub fn convert_write_result(result: &WriteResult) -> Json {
-    let WriteResult { status, lsn, rows, transaction_id, read_token, attempt_count, statistics } =
-        result;
+    let WriteResult {
+        status,
+        lsn,
+        rows,
+        is_forced,
+        transaction_id,
+        read_token,
+        attempt_count,
+        statistics,
+    } = result;
     let mut json = convert_rows(rows);
     json["status"] = format_write_status(*status).into();
     json["lsn"] = (*lsn).into();
     json["transaction_id"] = transaction_id.map(|id| id.to_string()).into();
     json["read_token"] = read_token.as_ref().map(ToString::to_string).into();
+    json["is_forced"] = (*is_forced).into();
     json["attempt_count"] = (*attempt_count).into();
     add_statistics(json, *statistics)
 }

@@ -435,6 +435,7 @@ impl Replica {
             rows,
             transaction_id: None,
             read_token,
+            is_forced: false,
             attempt_count: 1,
             statistics: attempt.start_statistics,
         };

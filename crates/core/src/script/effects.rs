@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{RowidSource, Script};
+use super::{RowidSource, Rows, Script};
 
 /// The rows of one table that have a hash of their own. Further ones share a digest.
 pub const MAX_HASHED_ROW_COUNT: usize = 64;
@@ -27,8 +27,12 @@ pub struct RunEffects {
     pub tables: Vec<TableEffects>,
     /// The highest rowid that it took from the surplus lane, or 0.
     pub highest_surplus_rowid: i64,
-    /// Whether it had neither expectations nor a read token, like a forced write.
-    pub is_unconditional: bool,
+    /// Whether a server ran one of its statements without an expectation, as in a forced write.
+    pub lacks_expectations: bool,
+    /// Whether a server ran it without a read token.
+    pub lacks_read_token: bool,
+    /// Set by a device that receives this run as the outcome of a retry with such a condition.
+    pub is_forced: bool,
 }
 
 /// The changes of one run in one table.
@@ -40,6 +44,13 @@ pub struct TableEffects {
     pub change_digest: u64,
     /// The [`ShownRow::hashes`] of its inserts.
     pub insert_hashes: Vec<ShortHash>,
+}
+
+impl Rows {
+    /// Returns [`RunEffects::is_forced`] of the run that has returned these rows.
+    pub fn is_forced(&self) -> bool {
+        self.effects.as_ref().is_some_and(|effects| effects.is_forced)
+    }
 }
 
 impl RunEffects {

@@ -126,6 +126,25 @@ fn find_row(change: &RowChange) -> Option<(&str, i64)> {
     Some((&change.table, rowid))
 }
 
+/// Prepares the force of a `strict` write whose native rowids are named. Without its expectation, an
+/// insert would get another rowid, so the statements that may insert keep theirs.
+pub(super) fn keep_only_insert_expectations(script: &mut Script) {
+    let changes = script.write_set.iterate_changes();
+    let inserts = changes.filter(|it| find_native_rowid(script, it).is_some());
+    let insert_indexes = BTreeSet::from_iter(inserts.map(|it| it.statement_index as usize));
+    let records = &script.write_set.details.statements;
+    for (index, statement) in script.statements.iter_mut().enumerate() {
+        let has_all_changes = statement.expect.as_ref().is_none_or(|it| it.tables.is_empty())
+            || records
+                .get(index)
+                .is_some_and(|it| it.has_primary_changes && it.has_secondary_changes);
+        if has_all_changes && !insert_indexes.contains(&index) {
+            statement.expect = None;
+        }
+    }
+    script.based_on = None;
+}
+
 /// What a later write can use to name the rows that a script inserts.
 pub(crate) struct InsertedRows {
     /// The rowids that SQLite's own rule has chosen, by table and by whether a statement itself has

@@ -31,7 +31,6 @@ struct Reports {
     is_applied: bool,
     is_refused: bool,
     is_retried: bool,
-    is_forced: bool,
 }
 
 /// The reports of all devices, by key.
@@ -49,14 +48,6 @@ impl Ledger {
 
     pub fn record_retried(&self, key: Option<i64>) {
         self.update_reports(key, |reports| reports.is_retried = true);
-    }
-
-    pub fn record_forced(&self, key: Option<i64>) {
-        self.update_reports(key, |reports| reports.is_forced = true);
-    }
-
-    pub fn is_forced(&self, key: Option<i64>) -> bool {
-        key.is_some_and(|key| self.0.lock().get(&key).is_some_and(|reports| reports.is_forced))
     }
 
     fn update_reports(&self, key: Option<i64>, update: impl FnOnce(&mut Reports)) {

@@ -107,13 +107,6 @@ impl Device<'_> {
 
     fn report_refusal(&self, id: TransactionId, key: Option<i64>, error: &Error) {
         use ErrorKind::*;
-        // The retry is unknown, because another copy has forced the write. It must then have its row.
-        if error.kind == TransactionIdReused
-            && error.message.starts_with("a different write has been applied")
-            && self.ledger.is_forced(key)
-        {
-            return self.ledger.record_applied(key);
-        }
         self.context.increment_count(format!("refused_{}", error.kind));
         self.driver.history.record_refused(id);
         self.ledger.record_refused(key);
@@ -136,7 +129,7 @@ impl Device<'_> {
                 write.state != WriteState::Queued && !self.is_tracked(write.transaction_id)
             };
             let Some(write) = outbox.find(is_reported) else { return Ok(()) };
-            if may_retry && write.state != WriteState::Unknown && self.random.random() {
+            if may_retry && self.random.random() {
                 self.retry_write(&write)?;
             } else {
                 self.driver.replica.discard_write(write.transaction_id)?;
@@ -150,10 +143,7 @@ impl Device<'_> {
         let earlier_outbox = self.driver.replica.list_outbox();
         let script = write.script.as_ref().filter(|script| self.workload.permits_force(script));
         let (kind, result) = match (script, self.random.random_range(0..3)) {
-            (Some(script), 0) => {
-                self.ledger.record_forced(find_key(script));
-                ("forced_writes", self.driver.replica.force_write(id).map(drop))
-            }
+            (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
             (Some(script), 1) => ("repeated_writes", self.repeat_write(write, script)),
             _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
             _ => ("retried_writes", self.driver.replica.retry_write(id).map(drop)),
