@@ -37,7 +37,7 @@ that installs every tool, were not timed.
 
 On a loaded machine, `wake_cycle.exe` once printed its last line and never exited. Only its main thread was left, waiting in
 `pthread_mutex_lock` within Wine's `ntdll.so`. We infer that `ExitProcess` had ended a network thread that held this mutex.
-The example now closes its replicas and client before it prints, and the check accepts a timeout after that line.
+The example now owns its runtime and joins those threads before it exits, and the check accepts no timeout.
 
 ## A wait that threw instead of waiting
 

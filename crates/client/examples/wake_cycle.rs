@@ -1,14 +1,22 @@
 //! One wake cycle on the volume `jobs` of `bindings/conformance/with-cluster`. It creates the
 //! replica `tablet` and the file `jobs.db` in the current directory.
 
+use std::sync::Arc;
+
 use lazypage_client::{
     Client, ClientConfig, ErrorKind, Result, WriteOptions, params, parse_script,
 };
+use lazypage_transport::{NativeTransport, TransportOptions};
+use tokio::runtime::Runtime;
 
 const READ_STATUS: &str = "SELECT status FROM job WHERE id = 7";
 
 fn main() -> Result<()> {
-    let client = Client::connect(&ClientConfig::load_from_environment()?)?;
+    let (config, runtime) = (ClientConfig::load_from_environment()?, Runtime::new()?);
+    let options =
+        TransportOptions { runtime: Some(runtime.handle().clone()), ..Default::default() };
+    let client =
+        Client::new(Arc::new(NativeTransport::with_options(&config, options)?), &config.token);
     let replica = client.open_replica("jobs", "tablet")?;
     assert_eq!(client.open_replica("jobs", "tablet").unwrap_err().kind, ErrorKind::ReplicaLocked);
     replica.pin_query("status", &parse_script(READ_STATUS, &[]))?;
@@ -28,6 +36,8 @@ fn main() -> Result<()> {
     let copy = client.open_replica("copy", "copy")?;
     assert_eq!(copy.query(READ_STATUS, &[])?.rows.rows, [params!["done"]]);
     drop((copy, replica, admin, client));
+    // This joins the network threads. Wine can deadlock if ExitProcess ends a running thread.
+    drop(runtime);
     println!("the offline write has committed");
     Ok(())
 }
