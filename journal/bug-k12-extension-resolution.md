@@ -1,6 +1,6 @@
 # K12: resolving an offline COMMIT attaches a 1:1 row to another device's row
 
-Status: partly fixed. A read through `sqlite3_blob_open` is not checked, because SQLite reports it to no callback.
+Status: partly fixed. A read through a blob handle between two steps of an open cursor is not checked.
 
 ## Found by
 Known from the development of 0.2.0, and reproduced by a model tester of the known issues.
@@ -49,3 +49,13 @@ itself could fail an offline COMMIT: `offline_commit_is_refused_by_read_recordin
 It also found unchecked reads, which `resolution_misses_reads` covers: by a trigger's UPDATE, an upsert's WHERE, a partial
 index, a failed CHECK, a cursor that is open at BEGIN, and of a table that is named like a shadow table. A text parameter with
 a NUL is still compared only up to it, since `sqlite3_expanded_sql` cuts it there without a sign.
+
+## Third fix: reads without a statement
+SQLite counts page accesses. One between the end of a statement and the start of the next is a blob handle or a backup, and the
+transaction then counts as having read every table that the connection has used. So does one that serializes, or that has an open handle at BEGIN.
+Pragmas of the header and the schema, and SQLite's own tables, are compared like other queries.
+
+A blob write after BEGIN counts as such a read too. The first version also counted the schema load after BEGIN IMMEDIATE.
+
+The accesses of a stepped cursor hide those of a handle: `known/k12_blob_read_beside_cursor`. A progress handler every six
+instructions should see the handle, but would slow every query, and was not tried.

@@ -16,3 +16,7 @@ Found by a model tester of the core. It returned 4 where the snapshot has 2, and
 it presented under each cookie, including those of the connection's own commits, and presents the stored cookie again for the
 same schema: `known/k233_extension_schema_version_exceeds_snapshot`. If a discarded write and another device's commit gave
 one cookie to two schemas, the offset is needed: `known/k233_two_schemas_share_a_version`.
+
+**A failed attempt.** At the trace event of the pragma, the extension ran a query to make SQLite reload the schema, and then
+presented the stored cookie. The case still read 4 for 3. The likely cause is that the pragma already counts as a reader, so SQLite
+keeps the lock and the header of that query.

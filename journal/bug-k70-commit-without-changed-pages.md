@@ -48,3 +48,8 @@ It costs a copy of each statement of a write transaction, and one more run of th
 
 A model tester found two rollbacks that the log missed: after a RELEASE that a deferred foreign key failed, and of a BEFORE
 trigger's REPLACE. The case is `extension/rolled_back_change_reverts_concurrent_change`.
+
+## Third fix
+If the replay fails, it runs again with `SET column = column` in each UPDATE whose columns no key, trigger or other clause uses.
+That needs none of the functions in the values, so `known/k70_unconfirmed_assignment_is_omitted` passes. A function in a WHERE
+clause or an INSERT remains, because calling it again would repeat its side effects: `known/k70_own_function_selects_row`.

@@ -167,6 +167,8 @@ fn queue_script(call: &Call) -> Result<Json> {
 fn query_script(call: &Call) -> Result<Json> {
     let (replica, script) = (call.configure_replica()?, call.parse_script_argument()?);
     call.check_script(&replica, &script, false)?;
+    let connection = find_open_file(call.name_address)?.1;
+    script.statements.iter().for_each(|it| connection.row_log.lock().add_script_query(&it.sql));
     Ok(json::convert_query_result(&replica.query_script(&script, Default::default())?))
 }
 

@@ -47,6 +47,7 @@ declare_host! {
     db_handle @ 49: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     db_name @ 264: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     db_readonly @ 181: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
+    db_status @ 165: unsafe extern "C" fn(*mut c_void, c_int, *mut c_int, *mut c_int, c_int) -> c_int;
     errmsg @ 53: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
     file_control @ 127: unsafe extern "C" fn(*mut c_void, *const c_char, c_int, *mut c_void) -> c_int;

@@ -10,8 +10,11 @@ use crate::bound_sql::{BoundSql, normalize_sql, parse_parameters};
 
 const SQLITE_IOERR: c_int = 10;
 const SQLITE_ROW: c_int = 100;
+const SQLITE_TXN_NONE: c_int = 0;
 const SQLITE_TXN_WRITE: c_int = 2;
 const SQLITE_STMTSTATUS_VM_STEP: c_int = 4;
+const SQLITE_DBSTATUS_CACHE_HIT: c_int = 7;
+const SQLITE_DBSTATUS_CACHE_MISS: c_int = 8;
 const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 
 /// A connection, while SQLite is calling the extension from it.
@@ -75,6 +78,10 @@ impl RunningStatement {
         (0..).map_while(read_byte).take_while(|&byte| byte != 0)
     }
 
+    pub fn is_blob_handle(self) -> bool {
+        self.iterate_sql().next().is_none()
+    }
+
     /// Returns its SQL with the parameters as literals.
     pub fn expand_sql(self) -> Option<Vec<u8>> {
         let host = HOST.wait();
@@ -127,6 +134,22 @@ impl HostConnection {
         unsafe { (HOST.wait().get_autocommit)(self.0) != 0 }
     }
 
+    /// Returns whether it has a lock on any database.
+    pub fn has_lock(self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().txn_state)(self.0, std::ptr::null()) != SQLITE_TXN_NONE }
+    }
+
+    /// Returns the hit count and the miss count of its page caches.
+    pub fn count_page_accesses(self) -> [c_int; 2] {
+        [SQLITE_DBSTATUS_CACHE_HIT, SQLITE_DBSTATUS_CACHE_MISS].map(|counter| {
+            let mut count = 0;
+            // SAFETY: the connection is open, and both results are writable.
+            unsafe { (HOST.wait().db_status)(self.0, counter, &mut count, &mut 0, 0) };
+            count
+        })
+    }
+
     /// The result lacks the rows that a running statement has changed itself.
     pub fn get_counters(self) -> Counters {
         let host = HOST.wait();
@@ -174,26 +197,26 @@ impl HostConnection {
         self.iterate_running_statements().find(|statement| !statement.is_read_only())
     }
 
+    /// Returns the database that `sqlite3_serialize` locks with `statement`.
+    pub fn find_serialized_schema(self, statement: RunningStatement) -> Option<HostSchema> {
+        let is_pragma = statement.iterate_sql().take(8).eq(*b"PRAGMA \"");
+        is_pragma
+            .then(|| self.list_schemas().into_iter().find(|it| it.is_serialized_by(statement)))?
+    }
+
     /// Interrupts `statement` if it starts to serialize a locked volume with an unreadable page.
     pub fn check_serialization(self, statement: RunningStatement) {
-        let host = HOST.wait();
-        if !statement.iterate_sql().take(8).eq(*b"PRAGMA \"") {
-            return;
+        let Some(schema) = self.find_serialized_schema(statement) else { return };
+        if self.control_file(&schema, FCNTL_READ_ALL_PAGES) & 0xFF == SQLITE_IOERR {
+            // SAFETY: the connection is open.
+            unsafe { (HOST.wait().interrupt)(self.0) };
         }
-        for schema in self.list_schemas().iter().filter(|it| it.is_serialized_by(statement)) {
-            // SAFETY: the connection is open, and the file control has no argument.
-            unsafe {
-                let code = (host.file_control)(
-                    self.0,
-                    schema.name,
-                    FCNTL_READ_ALL_PAGES,
-                    std::ptr::null_mut(),
-                );
-                if code & 0xFF == SQLITE_IOERR {
-                    (host.interrupt)(self.0);
-                }
-            }
-        }
+    }
+
+    /// Returns the result code of `operation`, a file control without an argument.
+    fn control_file(self, schema: &HostSchema, operation: c_int) -> c_int {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().file_control)(self.0, schema.name, operation, std::ptr::null_mut()) }
     }
 
     pub fn is_main_database_read_only(self) -> bool {

@@ -15,6 +15,7 @@ mod running_query;
 mod source;
 mod trace;
 mod unreported;
+mod untraced_reads;
 mod update_hook;
 mod words;
 mod write_lock;

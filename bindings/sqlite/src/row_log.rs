@@ -15,6 +15,7 @@ use lazypage_core::script::tokens::tokenize;
 
 use crate::bound_sql::{BoundSql, normalize_sql};
 use crate::host_connection::{HostConnection, RunningStatement};
+use crate::untraced_reads::UntracedReadDetector;
 use crate::words::{has_keyword, split_words};
 
 const SQLITE_DELETE: c_int = 9;
@@ -76,12 +77,18 @@ pub struct RowLog {
     expected_total_changes: Option<i64>,
     /// Whether the trace has reported the statement that commits, and so all earlier ones.
     is_commit_traced: bool,
+    untraced_reads: UntracedReadDetector,
+    script_queries: BTreeSet<Arc<str>>,
 }
 
 /// The log of a transaction that is committing.
 pub struct TransactionLog {
     pub statements: Vec<LoggedStatement>,
     pub is_complete: bool,
+    /// Whether it has read anything apart from `statements`.
+    pub has_untraced_read: bool,
+    /// The SQL that it has passed to `lazypage_query`.
+    pub script_queries: BTreeSet<Arc<str>>,
     /// The changes without an event. It lacks the rows that a statement outside BEGIN changed itself.
     pub unobserved_count: usize,
 }
@@ -117,6 +124,11 @@ impl RowLog {
             self.texts.insert(text.clone());
             text
         })
+    }
+
+    pub fn add_script_query(&mut self, sql: &str) {
+        let sql = self.intern_text(sql);
+        self.script_queries.insert(sql);
     }
 
     fn create_savepoint(&self, connection: HostConnection) -> Savepoint {
@@ -214,6 +226,9 @@ impl RowLog {
         if self.is_full() {
             return;
         }
+        if !is_nested {
+            self.untraced_reads.handle_start(connection, statement);
+        }
         let sql = statement.read_sql();
         let verb = tokenize(&sql).find(|token| token.text != ";").map_or("", |token| token.text);
         self.is_commit_traced =
@@ -227,7 +242,7 @@ impl RowLog {
         }
         if has_keyword(verb, &["savepoint", "release", "rollback"]) {
             self.handle_savepoint_statement(connection, &sql);
-        } else if (has_keyword(verb, &["select", "values", "with"]) && is_query)
+        } else if (has_keyword(verb, &["select", "values", "with", "pragma"]) && is_query)
             || (has_keyword(verb, &["create"]) && has_keyword(&sql, &["select"]))
         {
             let counters = Some(connection.get_counters());
@@ -254,6 +269,7 @@ impl RowLog {
     /// Handles `SQLITE_TRACE_PROFILE`, which follows the last step of `statement`, or precedes its reset.
     pub fn handle_end(&mut self, connection: HostConnection, statement: RunningStatement) {
         self.is_commit_traced &= statement.has_result_columns();
+        self.untraced_reads.handle_end(connection, statement);
         if !self.is_current_write(statement) {
             return;
         }
@@ -333,6 +349,8 @@ impl RowLog {
         }
         TransactionLog {
             is_complete: !self.is_full() && (is_autocommit || self.is_commit_traced),
+            has_untraced_read: self.untraced_reads.has_read,
+            script_queries: self.script_queries,
             statements: self.statements,
             unobserved_count: unobserved_count.try_into().unwrap_or(0),
         }

@@ -15,6 +15,7 @@ use crate::connection::ConnectionState;
 use crate::host_connection::{HostConnection, RunningStatement};
 #[cfg(doc)]
 use crate::row_log::RowLog;
+use crate::untraced_reads::load_schema_after_begin;
 
 const SQLITE_TRACE_STMT: c_uint = 1;
 const SQLITE_TRACE_PROFILE: c_uint = 2;
@@ -66,7 +67,11 @@ unsafe extern "C" fn handle_event(
             connection.check_serialization(statement);
             restore_locking_modes(connection, statement);
         }
-        for (_, state) in VOLUMES.read().range([db.addr(), 0]..=[db.addr(), usize::MAX]) {
+        let keys = [db.addr(), 0]..=[db.addr(), usize::MAX];
+        if event == SQLITE_TRACE_PROFILE && VOLUMES.read().range(keys.clone()).next().is_some() {
+            load_schema_after_begin(connection, statement);
+        }
+        for (_, state) in VOLUMES.read().range(keys) {
             if event == SQLITE_TRACE_STMT {
                 state.observe_statement(statement);
                 // For a nested statement, `argument` is a copy of its SQL as a comment.

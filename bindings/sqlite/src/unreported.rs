@@ -68,7 +68,7 @@ impl UnreportedWrite {
 /// Returns the running write, if the application can end it before its last step.
 pub fn find_suspendable_write(connection: HostConnection) -> Option<RunningStatement> {
     let statement = connection.find_running_write().filter(|_| connection.is_autocommit());
-    statement.filter(|it| it.has_result_columns() || it.iterate_sql().next().is_none())
+    statement.filter(|it| it.has_result_columns() || it.is_blob_handle())
 }
 
 /// Returns the write that is committing, unless that happens within `sqlite3_step`.

@@ -1,6 +1,7 @@
 """What an offline COMMIT has read and assigned, as its resolution sees it."""
 
 import sqlite3
+from collections.abc import Callable
 from typing import Any
 
 from support import Volume, call_function
@@ -23,7 +24,7 @@ AUDIT_SQL = """CREATE TABLE audit (job_id PRIMARY KEY, count) {};
     INSERT INTO audit VALUES (101, 0), (102, 0);
     CREATE TRIGGER count_edit {} UPDATE ON job WHEN new.status = 'done'
     BEGIN UPDATE audit SET count = count + 1 WHERE job_id = new.id; END"""
-Step = str | tuple[str, list[object]]
+Step = str | tuple[str, list[object]] | Callable[[sqlite3.Connection], object]
 
 
 class CommitReadTest(OfflineTest):
@@ -39,6 +40,9 @@ class CommitReadTest(OfflineTest):
         if has_own_trace:
             connection.set_trace_callback(len)
         for step in steps:
+            if callable(step):
+                step(connection)
+                continue
             sql, parameters = (step, []) if isinstance(step, str) else step
             if sql.endswith("-- fails"):
                 self.assertRaises(sqlite3.IntegrityError, connection.execute, sql)
@@ -87,6 +91,39 @@ class CommitReadTest(OfflineTest):
         self.assert_read(steps, RENAME_JOB, PAINT_TAG, has_own_trace=True)
         steps[:2] = ["CREATE TEMP VIEW own AS SELECT * FROM job", "BEGIN", "SELECT * FROM own"]
         self.assert_read(steps, RENAME_JOB, PAINT_TAG)
+
+    def test_read_without_a_statement_is_checked(self) -> None:
+        def read_blob(connection: sqlite3.Connection) -> None:
+            with connection.blobopen("job", "title", 101, readonly=True) as blob:
+                blob.read()
+
+        def begin_with_open_blob(connection: sqlite3.Connection) -> None:
+            with connection.blobopen("job", "title", 101, readonly=True) as blob:
+                connection.execute("BEGIN")
+                blob.read()
+
+        all_steps: list[list[Step]] = [
+            ["BEGIN", read_blob, EDIT_NOTE],
+            ["BEGIN", EDIT_NOTE, read_blob],
+            ["BEGIN", "SELECT status FROM job WHERE id = 101", read_blob, EDIT_NOTE],
+            [begin_with_open_blob, EDIT_NOTE],
+            ["BEGIN", lambda it: it.blobopen("job", "title", 101).read(), EDIT_NOTE],
+            ["BEGIN", sqlite3.Connection.serialize, EDIT_NOTE],
+        ]
+        for steps in all_steps:
+            self.assert_read([*steps, "COMMIT"], RENAME_JOB, "UPDATE job SET title = title")
+
+    def test_read_of_the_header_or_the_schema_is_checked(self) -> None:
+        set_version, add_column = "PRAGMA user_version = 3", "ALTER TABLE tag ADD COLUMN weight"
+        for query, related in [
+            ("PRAGMA user_version", set_version),
+            ("PRAGMA main.application_id", "PRAGMA application_id = 3"),
+            ("SELECT * FROM pragma_user_version", set_version),
+            ("SELECT own_function(user_version) FROM pragma_user_version", set_version),
+            ("PRAGMA table_info(tag)", add_column),
+            ("SELECT sql FROM sqlite_schema WHERE name = 'ta' || 'g'", add_column),
+        ]:
+            self.assert_read(["BEGIN", query, EDIT_NOTE, "COMMIT"], related, RENAME_JOB)
 
     def test_read_of_a_write_statement_is_checked(self) -> None:
         title = "(SELECT title FROM job WHERE id = 101)"
@@ -182,6 +219,8 @@ class CommitReadTest(OfflineTest):
     def test_equal_assignment_without_a_hook_event_is_kept(self) -> None:
         all_steps: list[list[Step]] = [
             [("UPDATE tag SET color = lower(?) WHERE name = ?", ["RED", "x"])],
+            [("UPDATE tag AS t SET color = own_function(?) WHERE t.name = ?", ["red", "x"])],
+            ["BEGIN", "UPDATE main.tag SET color = own_function('red')", EDIT_NOTE, "END"],
             ["REPLACE INTO tag VALUES ('x', 'red', 1)"],
             ["SAVEPOINT a", "UPDATE tag SET size = 5", "UPDATE tag SET color = 'red'", "RELEASE a"],
             ["BEGIN", "DELETE FROM tag", "INSERT INTO tag VALUES ('x', 'red', 1)", "END"],
@@ -193,6 +232,12 @@ class CommitReadTest(OfflineTest):
                 self.resolve_all(connection)
                 self.assert_rows("SELECT color FROM tag WHERE name = 'x'", [["red"]])
         self.assertEqual(self.list_rows(self.run_steps(all_steps[0], RESIZE_TAG)), [])
+
+    def test_replay_without_values_assigns_no_other_row(self) -> None:
+        swap_sizes = "UPDATE tag SET size = own_function(3 - size)"
+        steps: list[Step] = ["BEGIN", swap_sizes, "UPDATE tag SET color = 0 WHERE size = 1", "END"]
+        self.resolve_all(self.run_steps(steps, PAINT_TAG))
+        self.assert_rows("SELECT color, size FROM tag", [["green", 2], [0, 1]])
 
     def test_equal_assignment_in_an_attached_volume_is_kept(self) -> None:
         connection = self.open_offline(SCHEMA)

@@ -15,7 +15,7 @@ pub struct Target {
 }
 
 /// Returns `keyword` and `content`, or nothing if `content` is empty.
-fn format_clause(keyword: &str, content: &str) -> String {
+pub fn format_clause(keyword: &str, content: &str) -> String {
     if content.trim().is_empty() { String::new() } else { format!(" {keyword} {}", content.trim()) }
 }
 

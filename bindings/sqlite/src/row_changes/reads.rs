@@ -4,7 +4,8 @@
 //! counts as changed. A conflict lists the difference, and only the application accepts it.
 //!
 //! The script has two of the transaction's states: the base, for a read token, and the final one. A
-//! query between two writes of its tables is compared in both, and in each updated row.
+//! filter between two writes of its table is compared in both, and in each updated row. Any other query
+//! between two writes is compared by its whole tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,7 @@ use super::queries::{Target, list_queries};
 use super::table::quote_name;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
-use crate::words::{Names, has_keyword};
+use crate::words::{Names, has_keyword, has_subquery, split_before, split_words};
 use crate::write_statement::{Verb, WriteStatement};
 
 /// Ends a query of the application among the statements of a derived script.
@@ -30,12 +31,31 @@ const QUERIES_PER_LIMIT: usize = 16;
 const MAX_QUERY_COUNT: usize = 2_000;
 const MAX_TOTAL_SQL_BYTES: usize = 1 << 20;
 
+/// The pragmas that read the header or the schema. Each is also a table, with the prefix `pragma_`.
+const METADATA_PRAGMAS: [&str; 10] = [
+    "application_id",
+    "foreign_key_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "schema_version",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
+const METADATA_TABLES: [&str; 3] = ["sqlite_master", "sqlite_schema", "sqlite_sequence"];
+const METADATA_QUERIES: [&str; 3] =
+    ["PRAGMA application_id", "PRAGMA schema_version", "PRAGMA user_version"];
+/// A query with one of these reads tables that it need not name.
+const OPAQUE_NAMES: [&str; 3] = ["lazypage_query", "foreign_key_check", "pragma_foreign_key_check"];
+
 const UNIQUE_KEYS_SQL: &str = r#"
     SELECT list.seq, iif(list.partial, '', lower(ifnull(info.name, ''))), info.coll
     FROM pragma_index_list(?) AS list, pragma_index_xinfo(list.name) AS info
     WHERE list."unique" AND info.key ORDER BY list.seq"#;
 
-fn read_target(commit: &Commit, name: &str) -> Result<Target> {
+pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let table = read_table(commit.replica, name)?;
     let parse_column = |row: &Vec<Value>| match &row[..] {
         [_, Value::Text(name), Value::Text(collation)] => (name.clone(), collation.clone()),
@@ -46,6 +66,36 @@ fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let rowid_names = table.get_rowid_name().into_iter().flat_map(|name| [name, "rowid"]);
     let rowid_keys = rowid_names.map(|name| vec![(name.to_ascii_lowercase(), "BINARY".into())]);
     Ok(Target { unique_keys: keys.chain(rowid_keys).collect(), table })
+}
+
+/// Returns whether a query with `names` reads the header or one of SQLite's own tables.
+fn reads_metadata(names: &Names) -> bool {
+    let prefix = if names.has_name("pragma") { "" } else { "pragma_" };
+    METADATA_TABLES.iter().any(|name| names.has_name(name))
+        || METADATA_PRAGMAS.iter().any(|name| names.has_name(&format!("{prefix}{name}")))
+}
+
+/// Returns whether each row of one table adds to the result of `sql` regardless of the other rows.
+fn is_row_filter(commit: &Commit, sql: &str) -> bool {
+    let (source, _) = split_before(split_before(sql, &["from"]).1, &["where", "order"]);
+    let keywords = [
+        "distinct",
+        "except",
+        "group",
+        "having",
+        "intersect",
+        "join",
+        "limit",
+        "max",
+        "min",
+        "over",
+        "union",
+        "with",
+    ];
+    !has_keyword(sql, &keywords)
+        && !has_keyword(source, &[",", "("])
+        && !has_subquery(&sql.replacen(source, " ", 1))
+        && !split_words(source).iter().any(|(name, _)| commit.schema.has_view(name))
 }
 
 /// The reads of one transaction.
@@ -63,6 +113,8 @@ pub struct Reads<'a> {
     /// The queries so far, each with the states that it is compared in.
     known_queries: BTreeSet<String>,
     sql_byte_count: usize,
+    /// Whether [`METADATA_QUERIES`] stand for a read that cannot be repeated.
+    compares_all_metadata: bool,
 }
 
 impl<'a> Reads<'a> {
@@ -78,6 +130,7 @@ impl<'a> Reads<'a> {
             row_columns,
             known_queries: BTreeSet::new(),
             sql_byte_count: 0,
+            compares_all_metadata: false,
         };
         let (schema, mut targets) = (commit.schema, BTreeMap::new());
         for (index, run) in runs.iter().enumerate() {
@@ -107,25 +160,35 @@ impl<'a> Reads<'a> {
             for sql in list_queries(write, name.map(|name| &targets[name]), row_count) {
                 reads.add_query(index, text, &sql);
             }
+            // An upsert selects the rows that it updates by a unique key.
+            if let Some(name) = name.filter(|_| !write.upsert_clauses.is_empty()) {
+                for (column, _) in targets[name].unique_keys.iter().flatten() {
+                    let names = reads.row_columns.entry(name).or_default();
+                    names.add_name(if column.is_empty() { "*" } else { column });
+                }
+            }
             // It may have assigned the current value to any row.
             if run.lacks_events() && (write.is_replace || !write.assignments.is_empty()) {
                 let names = Names::from_sql(if write.is_replace { "*" } else { &text.sql });
                 name.inspect(|it| reads.scanned_columns.entry(it).or_default().add_names(&names));
             }
         }
-        if !commit.log.is_complete {
+        commit.log.script_queries.iter().for_each(|sql| reads.scan_named_tables(sql));
+        if !commit.log.is_complete || commit.log.has_untraced_read {
             reads.scan_accessed_tables();
         }
         Ok(reads)
     }
 
     /// Adds the reads of a trigger of `table_name`. `statements` are its WHEN clause and its body,
-    /// with a parameter for each of `row_names`, the columns of `old` and `new`.
+    /// with a parameter for each of `row_names`, the columns of `old` and `new`. `has_matched` says
+    /// whether each of its runs has changed a row of a table.
     pub fn add_trigger(
         &mut self,
         table_name: &str,
         row_names: &Names,
         statements: &[String],
+        has_matched: impl Fn(&str) -> bool,
     ) -> Result<()> {
         let schema = self.commit.schema;
         if let Some(name) = schema.find_table(table_name) {
@@ -138,8 +201,9 @@ impl<'a> Reads<'a> {
             };
             let target = schema.find_table(&write.table).map(|it| read_target(self.commit, it));
             let target = target.transpose()?;
-            let mut may_skip_row =
-                write.is_ignoring || has_keyword(write.upsert_clauses, &["where", "nothing"]);
+            let mut may_skip_row = (write.verb != Verb::Insert && !has_matched(&write.table))
+                || write.is_ignoring
+                || has_keyword(write.upsert_clauses, &["where", "nothing"]);
             if let Some((name, Target { table, unique_keys })) =
                 schema.find_table(&write.table).zip(target.as_ref())
             {
@@ -157,6 +221,7 @@ impl<'a> Reads<'a> {
     }
 
     fn scan_accessed_tables(&mut self) {
+        self.compares_all_metadata = true;
         for name in &self.commit.schema.accessed_table_names {
             self.scanned_columns.entry(name).or_default().add_name("*");
         }
@@ -167,6 +232,7 @@ impl<'a> Reads<'a> {
         for name in table_names {
             self.scanned_columns.entry(name).or_default().add_names(&names);
         }
+        self.compares_all_metadata |= reads_metadata(&names);
     }
 
     /// Runs `query` on the base. Returns `None` if that fails, needs a fetch, or exceeds its share of
@@ -188,11 +254,11 @@ impl<'a> Reads<'a> {
         let commit = self.commit;
         let (names, table_names) = commit.schema.resolve_names(sql);
         let mut opaque_names =
-            commit.temporary_view_names.iter().map(|it| &**it).chain(["lazypage_query"]);
+            commit.temporary_view_names.iter().map(|it| &**it).chain(OPAQUE_NAMES);
         if opaque_names.any(|name| names.has_name(name)) {
             self.scan_accessed_tables();
         }
-        if table_names.is_empty() {
+        if table_names.is_empty() && !reads_metadata(&names) {
             return;
         }
         let is_repeatable = !["random", "randomblob"].iter().any(|name| names.has_name(name))
@@ -207,6 +273,9 @@ impl<'a> Reads<'a> {
         let precedes_write = ranges().any(|[_, last]| *last >= index);
         // The limits on the base do not show that a recursion ends after the writes.
         if follows_write && names.has_name("with") && names.has_name("union") {
+            return self.scan_named_tables(sql);
+        }
+        if follows_write && precedes_write && !is_row_filter(commit, sql) {
             return self.scan_named_tables(sql);
         }
         let identity =
@@ -266,6 +335,10 @@ impl<'a> Reads<'a> {
         let mut queries = self.base_queries.clone();
         for (name, names) in &self.scanned_columns {
             queries.push(self.build_scan(name, names)?);
+        }
+        for sql in METADATA_QUERIES.into_iter().filter(|_| self.compares_all_metadata) {
+            let query = self.run_query(&Statement::new(sql), 1);
+            queries.push(query.ok_or_else(|| error!(NotResident, "{sql:?} cannot be recorded"))?);
         }
         Ok((!queries.is_empty()).then_some(ReadToken { queries }))
     }

@@ -11,13 +11,17 @@ use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Setting};
 use super::Commit;
 use super::diff::TreeChanges;
 use super::events::{Event, RowKey, StatementRun};
-use super::table::Table;
+use super::queries::format_clause;
+use super::reads::read_target;
+use super::table::{Table, quote_name};
 use crate::bound_sql::Parameter;
-use crate::words::has_keyword;
-use crate::write_statement::Verb;
+use crate::words::{Names, has_keyword};
+use crate::write_statement::{Verb, WriteStatement};
 
 /// A recording lists no more row changes.
 const MAX_ROW_COUNT: usize = 5000;
+/// Each distinct statement is compared with all others.
+const MAX_REWRITTEN_STATEMENT_COUNT: usize = 200;
 
 /// Returns whether only a replay can tell what `run` did to `table`.
 fn needs_replay(
@@ -87,6 +91,65 @@ fn apply_changes(
     }
 }
 
+/// Returns whether the value of `column` in `table` may decide what `write` does to another column.
+fn depends_on_column(commit: &Commit, write: &WriteStatement, table: &str, column: &str) -> bool {
+    let is_same_table = write.table.eq_ignore_ascii_case(table);
+    let values = write.assignments.iter().filter(|it| !is_same_table || it.0 != column);
+    let clauses = [
+        write.with_clause,
+        write.joined_tables,
+        write.condition,
+        write.limit_clause,
+        write.source,
+        write.upsert_clauses,
+    ];
+    (is_same_table && (write.verb == Verb::Insert || write.is_ignoring))
+        || commit.schema.has_view(&write.table)
+        || (values.map(|it| it.1).chain(clauses))
+            .any(|sql| commit.schema.resolve_names(sql).0.has_column(column))
+}
+
+/// Returns an UPDATE that assigns their current values to the cells of `write`, and so calls none of
+/// the functions in its values. Returns `None` if that could change the rows of one of `all_writes`.
+fn build_identity_update(
+    commit: &Commit,
+    write: &WriteStatement,
+    all_writes: &[&WriteStatement],
+    tables: &[(Table, TreeChanges)],
+) -> Option<String> {
+    let (table, _) = tables.iter().find(|it| it.0.name.eq_ignore_ascii_case(&write.table))?;
+    let key_names = Names::from_sql(&table.list_quoted_key_names().join(", "));
+    let unique_keys = read_target(commit, &table.name).ok()?.unique_keys;
+    let is_used = |column: &str| {
+        key_names.has_name(column)
+            || unique_keys.iter().flatten().any(|(name, _)| name.is_empty() || name == column)
+            || !table.all_names.iter().any(|name| name.eq_ignore_ascii_case(column))
+            || commit
+                .schema
+                .triggers
+                .iter()
+                .any(|it| commit.schema.resolve_names(&it.1).0.has_column(column))
+            || all_writes.iter().any(|it| depends_on_column(commit, it, &table.name, column))
+    };
+    let has_generated_column = table.all_names.len() > table.columns.len();
+    if write.verb != Verb::Update
+        || has_generated_column
+        || write.assignments.iter().any(|it| is_used(&it.0))
+    {
+        return None;
+    }
+    let names = write.assignments.iter().map(|(name, _)| quote_name(name));
+    let assignments =
+        Vec::from_iter(names.map(|it| format!("{it} = {}.{it}", quote_name(&write.alias))));
+    let clauses = [
+        format!("{}UPDATE {} SET {}", write.with_clause, write.target, assignments.join(", ")),
+        format_clause("FROM", write.joined_tables),
+        format_clause("WHERE", write.condition),
+        format_clause("", write.limit_clause),
+    ];
+    Some(clauses.concat())
+}
+
 /// Completes `runs`. Returns `None` if it leaves them as they are.
 pub fn add_replayed_events(
     commit: &Commit,
@@ -126,17 +189,33 @@ pub fn add_replayed_events(
         }
         _ => parameter.restore_value(std::iter::empty()),
     };
-    let build_statement = |run: &&mut StatementRun| {
+    let build_statement = |run: &StatementRun, replacements: &BTreeMap<&str, String>| {
         let (text, write) = (&run.logged.text, run.write?);
         let selection =
             [write.with_clause, write.joined_tables, write.condition, write.limit_clause];
         let is_random = selection.iter().any(|sql| has_keyword(sql, &["random", "randomblob"]));
-        text.bind_parameters(&commit.rename_schemas(&text.sql), get_value).filter(|_| !is_random)
+        let sql = replacements.get(&*text.sql).map_or(&*text.sql, String::as_str);
+        text.bind_parameters(&commit.rename_schemas(sql), get_value).filter(|_| !is_random)
     };
-    let statements = runs.iter().map(build_statement).collect::<Option<_>>()?;
     let settings = commit.settings.with(Setting::ForeignKeys, commit.enforces_foreign_keys);
-    let recorded = commit.base.record_script(&Script { statements, settings, ..Script::default() });
-    let write_set = recorded.ok()?.write_set;
+    let record_runs = |replacements: &BTreeMap<&str, String>| {
+        let statements =
+            runs.iter().map(|run| build_statement(run, replacements)).collect::<Option<_>>()?;
+        commit.base.record_script(&Script { statements, settings, ..Script::default() }).ok()
+    };
+    // A value may need a function of the application, or a parameter that is not known.
+    let record_without_values = || {
+        let writes = BTreeMap::from_iter(
+            runs.iter().filter_map(|it| Some((&*it.logged.text.sql, it.write?))),
+        );
+        let all_writes = Some(Vec::from_iter(writes.values().copied()))
+            .filter(|it| it.len() <= MAX_REWRITTEN_STATEMENT_COUNT)?;
+        let replacements = writes.iter().filter_map(|(sql, write)| {
+            Some((*sql, build_identity_update(commit, write, &all_writes, tables)?))
+        });
+        record_runs(&Some(BTreeMap::from_iter(replacements)).filter(|it| !it.is_empty())?)
+    };
+    let write_set = record_runs(&BTreeMap::new()).or_else(record_without_values)?.write_set;
     let mut all_changes = vec![Vec::new(); runs.len()];
     write_set.iterate_changes().for_each(|it| all_changes[it.statement_index as usize].push(it));
     let records = write_set.details.statements.iter();

@@ -45,6 +45,13 @@ impl Schema {
                 Value::NonUtf8Text(bytes) => String::from_utf8_lossy(bytes).into(),
                 _ => String::new(),
             };
+            // `name` is that of the table, also for an index.
+            if let Value::Integer(root @ 1..) = root
+                && read_pages.contains((root - 1) as u32)
+                && !name.starts_with("sqlite_")
+            {
+                schema.accessed_table_names.push(name.clone());
+            }
             match (&**kind, root) {
                 ("view", _) => schema.views.push((name.clone(), sql)),
                 ("trigger", _) => schema.triggers.push((name.clone(), sql)),
@@ -52,9 +59,6 @@ impl Schema {
                 (_, Value::Integer(root @ 1..)) => {
                     schema.table_names.push(name.clone());
                     schema.table_roots.push(*root as u32);
-                    if read_pages.contains((root - 1) as u32) && !name.starts_with("sqlite_") {
-                        schema.accessed_table_names.push(name.clone());
-                    }
                 }
                 _ => {
                     let module = split_before(split_before(&sql, &["using"]).1, &["("]).0;

@@ -1,6 +1,6 @@
 //! Assembles the derived script from the changed rows and their guards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Script, Statement};
 use lazypage_core::Result;
@@ -16,29 +16,77 @@ use super::position::Position;
 use super::reads::Reads;
 use super::rowids::{build_counter_guard, find_assigned_rowids};
 use super::table::{ASSIGNED_ROWID_MARK, RowStatements};
-use super::triggers::{build_trigger_guard, is_fired_by, split_trigger};
+use super::triggers::{
+    build_trigger_guard, get_keyword, is_fired_by, iterate_change_kinds, split_trigger,
+};
 use super::{Commit, WrittenTable};
+use crate::write_statement::WriteStatement;
 
-/// Adds the reads of the triggers that `changes` or a write of a view may have fired.
+/// Adds the reads of the triggers that `changes` or `runs` may have fired, also through other triggers.
 fn add_trigger_reads(
     commit: &Commit,
-    changes: &[(&str, &str)],
+    changes: &[(&str, &'static str)],
     runs: &[StatementRun],
     reads: &mut Reads,
 ) -> Result<()> {
-    for (table, sql) in &commit.schema.triggers {
-        let is_fired = match commit.schema.has_view(table) {
-            true => runs.iter().any(|run| run.has_target(table)),
-            false => {
-                changes.iter().any(|it| it.0.eq_ignore_ascii_case(table) && is_fired_by(sql, it.1))
-            }
-        };
-        if is_fired {
+    let events =
+        runs.iter().flat_map(|run| &run.events).map(|it| (&*it.table, get_keyword(it.kind)));
+    let writes = runs.iter().filter_map(|run| run.write).flat_map(iterate_change_kinds);
+    let changes = BTreeSet::from_iter(changes.iter().copied().chain(events).chain(writes));
+    let mut changes = Vec::from_iter(changes.into_iter().map(|it| (it.0.to_owned(), it.1)));
+    let (mut others, mut fired, mut targets) =
+        (Vec::from_iter(&commit.schema.triggers), Vec::new(), Vec::new());
+    while let Some((name, keyword)) = changes.pop() {
+        for (table, sql) in others
+            .extract_if(.., |it| it.0.eq_ignore_ascii_case(&name) && is_fired_by(&it.1, keyword))
+        {
             let (names, statements) = split_trigger(sql);
-            reads.add_trigger(table, &names, &statements)?;
+            for write in statements.iter().filter_map(|sql| WriteStatement::parse(sql)) {
+                changes.extend(iterate_change_kinds(&write).map(|it| (it.0.to_owned(), it.1)));
+                targets.push((write.table, table, keyword));
+            }
+            fired.push((table, names, statements));
         }
     }
-    Ok(())
+    let count_events = |table: &str, keyword: Option<&str>| {
+        let events = runs.iter().flat_map(|run| run.events.iter().map(move |it| (run, it)));
+        let events = events.filter(|(_, it)| it.table.eq_ignore_ascii_case(table));
+        events
+            .filter(|(run, it)| {
+                keyword.map_or_else(
+                    || !run.has_target(table),
+                    |keyword| keyword == get_keyword(it.kind),
+                )
+            })
+            .count()
+    };
+    let has_matched = |target: &str| {
+        let sources = targets.iter().filter(|it| it.0 == target);
+        let run_counts = Vec::from_iter(sources.map(|it| count_events(it.1, Some(it.2))));
+        !run_counts.contains(&0) && count_events(target, None) == run_counts.iter().sum::<usize>()
+    };
+    fired.iter().try_for_each(|it| reads.add_trigger(it.0, &it.1, &it.2, has_matched))
+}
+
+/// Returns the kinds of the changes of each row that may have had several, which its net change hides.
+fn list_merged_change_kinds<'a>(runs: &'a [StatementRun]) -> Vec<(&'a str, &'static str)> {
+    let mut rows = BTreeMap::<_, BTreeSet<_>>::new();
+    for run in runs {
+        for event in &run.events {
+            rows.entry((&*event.table, Some(&event.key)))
+                .or_default()
+                .insert(get_keyword(event.kind));
+        }
+        for (table, keyword) in
+            run.write.filter(|_| run.lacks_events()).into_iter().flat_map(iterate_change_kinds)
+        {
+            rows.entry((table, None)).or_default().insert(keyword);
+        }
+    }
+    let merged = rows.into_iter().filter(|(_, keywords)| keywords.len() > 1);
+    let kinds =
+        merged.flat_map(|((table, _), keywords)| keywords.into_iter().map(move |it| (table, it)));
+    Vec::from_iter(BTreeSet::from_iter(kinds))
 }
 
 /// Returns the script without the queries of `reads`, to which it adds those of triggers.
@@ -64,6 +112,9 @@ pub fn build_script(
         let keywords = ["DELETE", "UPDATE", "INSERT"].into_iter().zip(row_counts);
         change_kinds.extend(keywords.filter(|it| it.1 > 0).map(|it| (&*table.name, it.0)));
     }
+    let mut merged_kinds = list_merged_change_kinds(runs);
+    merged_kinds.retain(|it| commit.schema.find_table(it.0).is_some());
+    change_kinds.extend(&merged_kinds);
     add_trigger_reads(commit, &change_kinds, runs, reads)?;
     let count_replayed =
         |run: &StatementRun| run.events.len().saturating_sub(run.logged.events.len());
@@ -74,10 +125,16 @@ pub fn build_script(
         unobserved_count > all_deltas.iter().map(|it| it.unobserved_count).sum();
     let checks_keys = commit.enforces_foreign_keys && !tables.is_empty();
     let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Vec::new() };
-    let trigger_guard = build_trigger_guard(replica, &change_kinds)?;
+    let (guard, has_trigger) = build_trigger_guard(replica, &change_kinds)?;
+    // The script cannot run a new trigger for a change that it does not repeat.
+    let trigger_guard = match (has_trigger, &merged_kinds[..]) {
+        (true, _) => Some(guard),
+        (false, []) => None,
+        (false, kinds) => Some(build_trigger_guard(replica, kinds)?.0),
+    };
     let mut all_events = events.0.values().flat_map(BTreeMap::values);
     let has_replaced_row = all_deltas.iter().any(|it| it.has_replaced_row);
-    let has_dependent_rows = trigger_guard.is_some()
+    let has_dependent_rows = has_trigger
         || (all_events.clone().count() > 1 && all_events.any(|it| it.is_indirect))
         || has_replaced_row
         || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));
@@ -133,8 +190,8 @@ pub fn build_script(
     }
     let table_names = tables.iter().map(|(table, _)| &*table.name);
     guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
-    let settings = (commit.settings.with(Setting::ForeignKeys, false))
-        .with(Setting::Triggers, trigger_guard.is_none());
+    let settings =
+        (commit.settings.with(Setting::ForeignKeys, false)).with(Setting::Triggers, !has_trigger);
     let RowStatements { deletes, updates, inserts } = statements;
     let mut statements: Vec<_> =
         [deletes, updates, inserts, guards].into_iter().flatten().chain(trigger_guard).collect();

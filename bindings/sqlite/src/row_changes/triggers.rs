@@ -5,23 +5,24 @@
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::Result;
-use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::{RowChangeKind, tokens::tokenize};
 use serde_json::json;
 
 use crate::bound_sql::normalize_sql;
 use crate::words::{Names, has_keyword, split_before, split_list, strip_keyword};
+use crate::write_statement::{Verb, WriteStatement};
 
 /// Selects the triggers that may fire for `?1`, a JSON array of tables, each with a keyword.
 const TRIGGERS_SQL: &str = "FROM sqlite_schema AS item, json_each(?1) AS change \
     WHERE item.type = 'trigger' AND item.tbl_name = (change.value ->> 0) COLLATE NOCASE \
     AND instr(upper(item.sql), change.value ->> 1)";
 
-/// Returns the guard for a script without triggers, or `None` if the script can run with them.
+/// Returns a guard against new triggers of `changes`, and whether those have a trigger now.
 /// `changes` has a table's name with INSERT, UPDATE or DELETE for each way in which it has changed.
 pub fn build_trigger_guard(
     replica: &Replica,
     changes: &[(&str, &str)],
-) -> Result<Option<Statement>> {
+) -> Result<(Statement, bool)> {
     let changes = Value::from(json!(changes).to_string());
     let sql =
         format!("SELECT json_group_array(DISTINCT hex(item.sql)) {TRIGGERS_SQL} HAVING count(*)");
@@ -30,11 +31,32 @@ pub fn build_trigger_guard(
         "SELECT 1 WHERE NOT EXISTS (SELECT 1 {TRIGGERS_SQL} \
          AND hex(item.sql) NOT IN (SELECT value FROM json_each(?2)))"
     );
-    Ok(known_triggers.concat().pop().map(|known_triggers| Statement {
-        parameters: vec![changes, known_triggers],
+    let guard = Statement {
+        parameters: vec![changes, known_triggers.concat().pop().unwrap_or_else(|| "[]".into())],
         bind: vec!["has_no_new_trigger".into()],
         ..Statement::new(sql)
-    }))
+    };
+    Ok((guard, !known_triggers.is_empty()))
+}
+
+pub fn get_keyword(kind: RowChangeKind) -> &'static str {
+    match kind {
+        RowChangeKind::Insert => "INSERT",
+        RowChangeKind::Update => "UPDATE",
+        RowChangeKind::Delete => "DELETE",
+    }
+}
+
+/// Iterates over the table of `write`, with the keyword of each way in which it can change that.
+pub fn iterate_change_kinds<'a>(
+    write: &'a WriteStatement<'a>,
+) -> impl Iterator<Item = (&'a str, &'static str)> {
+    let kinds = [
+        ("INSERT", write.verb == Verb::Insert),
+        ("UPDATE", !write.assignments.is_empty()),
+        ("DELETE", write.verb == Verb::Delete),
+    ];
+    kinds.into_iter().filter(|it| it.1).map(|it| (&*write.table, it.0))
 }
 
 /// Returns whether a statement with `keyword` can fire the trigger that `sql` creates.
