@@ -1,6 +1,6 @@
 # K14: an import drops the calling process's POSIX locks
 
-Status: partly fixed. A thread that opens the file during the scan can still lose a read lock that it takes within the two system calls before the `close`
+Status: fixed on Linux 5.9 and later. Elsewhere a thread that opens the file during the scan can still lose a lock that it takes just before the `close`
 
 Found by the developers, and reproduced by a model tester of the known limits. Another process committed within the
 caller's BEGIN IMMEDIATE, and its update was lost.
@@ -23,3 +23,7 @@ The first version took that lock through the old descriptor, and a forked proces
 remaining window also applies to write locks.
 
 **Tests.** `known/k14_import_drops_posix_locks` and `known/k14_import_drops_lock_of_new_connection`.
+
+**Second fix.** On Linux a POSIX lock belongs to a descriptor table. The file is now opened, read and closed on a thread that has its
+own, from `close_range` with `CLOSE_RANGE_UNSHARE`. An import therefore reads on one thread; the effect on its speed was not measured.
+`known/k14_lock_taken_before_close` takes a lock within the window. `known/k14_without_close_range` shows what remains.

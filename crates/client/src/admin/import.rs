@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::{
     Admin, Progress, find_frame, generate_id_bytes, reference_by_name,
     resume_file::ResumeFile,
-    sqlite_file::{SourceError, SqliteFile},
+    sqlite_file::{IsolatedFile, SourceError, SqliteFile},
     transfer::TransferPlan,
 };
 
@@ -57,9 +57,9 @@ impl Admin {
         resume_path: Option<&Path>,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
-        let source = SqliteFile::open(path, LOCK_TIMEOUT.min(self.timeout));
+        let source = IsolatedFile::open(path, LOCK_TIMEOUT.min(self.timeout));
         let source = source.map_err(|error| convert_source_error(path, error))?;
-        let plan = plan_chunks(PageSize::new(source.get_page_size())?, source.get_page_count())?;
+        let plan = plan_chunks(PageSize::new(source.page_size)?, source.page_count)?;
         match self.get_volume_info(name) {
             Ok(_) => bail!(VolumeExists, "volume {name:?} already exists"),
             Err(error) if error.kind == ErrorKind::VolumeNotFound => {}
@@ -101,7 +101,7 @@ impl Admin {
 struct Import<'a> {
     admin: &'a Admin,
     path: &'a Path,
-    source: SqliteFile,
+    source: IsolatedFile,
     name: &'a str,
     volume_id: VolumeId,
     /// The digest of each chunk that an earlier call staged, if this one continues it.
@@ -178,20 +178,22 @@ impl Import<'_> {
         mut visit_page: impl FnMut(PageIndex, &[u8]),
     ) -> Result<ContentDigest> {
         let convert_error = |error| convert_source_error(self.path, error);
-        let page_size = self.source.get_page_size() as usize;
+        let page_size = self.source.page_size as usize;
         let pages_per_read = READ_BUFFER_BYTES / page_size;
         let mut buffer = vec![0; READ_BUFFER_BYTES];
         let mut digest = ContentDigest::default();
         for first_index in indexes.clone().step_by(pages_per_read) {
             let page_count = pages_per_read.min((indexes.end - first_index) as usize);
-            let buffer = &mut buffer[..page_count * page_size];
-            self.source.read_pages(first_index, buffer).map_err(convert_error)?;
+            buffer.truncate(page_count * page_size);
+            let fill_buffer =
+                move |file: &SqliteFile| file.read_pages(first_index, &mut buffer).map(|()| buffer);
+            buffer = self.source.run_operation(fill_buffer).map_err(convert_error)?;
             for (page, index) in buffer.chunks_exact(page_size).zip(first_index..) {
                 digest.add_page(index, page);
                 visit_page(index, page);
             }
         }
-        self.source.verify_unchanged().map_err(convert_error)?;
+        self.source.run_operation(SqliteFile::verify_unchanged).map_err(convert_error)?;
         Ok(digest)
     }
 

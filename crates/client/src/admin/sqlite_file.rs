@@ -9,6 +9,7 @@
 
 mod descriptor;
 mod header;
+mod isolation;
 mod journal;
 mod locks;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use descriptor::SharedFile;
 use header::{DatabaseHeader, HEADER_BYTES};
+pub use isolation::IsolatedFile;
 
 use crate::file_store::system::read_exact_at;
 
@@ -63,7 +65,7 @@ struct JournalPages {
     file_header: Vec<u8>,
 }
 
-/// One committed state of a SQLite database file. Reads may run on several threads.
+/// One committed state of a SQLite database file.
 pub struct SqliteFile {
     file: SharedFile,
     file_version: FileVersion,
@@ -212,8 +214,10 @@ impl SqliteFile {
 pub fn find_side_file(path: &Path) -> Option<PathBuf> {
     // The log of an open database may be empty for now.
     let is_locked = |suffix, test_lock: fn(&File) -> io::Result<bool>| {
-        SharedFile::open(&build_side_file_path(path, suffix))
-            .is_ok_and(|file| test_lock(&file).unwrap_or(true))
+        let path = build_side_file_path(path, suffix);
+        let test_file =
+            move || SharedFile::open(&path).is_ok_and(|it| test_lock(&it).unwrap_or(true));
+        isolation::spawn_isolated(test_file).map_or(true, |thread| thread.join().unwrap_or(true))
     };
     // Exclusive locking mode has no `-shm` file, and the database itself may have been unlinked.
     if build_side_file_path(path, "-wal").exists()

@@ -37,6 +37,7 @@ mod unix {
 
     use parking_lot::Mutex;
 
+    use super::super::isolation::HAS_OWN_DESCRIPTOR_TABLE;
     use super::super::locks::{has_any_lock, try_exclude_writers, unlock_file};
     use super::*;
 
@@ -47,6 +48,9 @@ mod unix {
     static DEFERRED_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
 
     pub(super) fn take_deferred_file(path: &Path) -> io::Result<Option<File>> {
+        if HAS_OWN_DESCRIPTOR_TABLE.get() {
+            return Ok(None);
+        }
         let (expected, mut files) = (path.metadata()?, DEFERRED_FILES.lock());
         let is_same_file = |file: &File| {
             file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (expected.dev(), expected.ino()))
@@ -56,6 +60,9 @@ mod unix {
 
     impl Drop for SharedFile {
         fn drop(&mut self) {
+            if HAS_OWN_DESCRIPTOR_TABLE.get() {
+                return;
+            }
             let _ = unlock_file(self);
             let mut files = DEFERRED_FILES.lock();
             files.splice(..0, self.0.take());
