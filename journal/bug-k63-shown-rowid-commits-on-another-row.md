@@ -1,6 +1,6 @@
 # K63: a shown rowid commits on another row
 
-Status: partly fixed. In a `script` INSERT ... SELECT whose source has changed, a write can still reach another row by a random key whose first 64 bytes are constant, or by one in a column without a unique index that is computed, as by `random() % 1000`.
+Status: partly fixed. A write can still reach another row by a computed random key that a run with another seed stores too. For n rows and k possible values, that has a probability of about n / k.
 
 ## Found by
 A model tester of other reports' leads.
@@ -22,7 +22,15 @@ its unique values and those that contain a part of such a number. After the outc
 the first write that contains a name whose row did not commit is refused. A source row that is deleted and inserted again with its
 key leaves the same database as an UPDATE, so it counts as the same row.
 
+A computed key, such as `random() % 1000000`, contains no recognizable part of its number. So the device runs the script again with
+another seed, and each value that only the first run stores is a name too. The same holds for the values that an UPDATE assigns.
+The hash of a named row covers which of its statement's random numbers it has received, and that of a long key covers its end.
+
 ## Cost
+A second run on the device, if a write draws a random number and then updates rows or inserts them in a loop. An outcome has
+4 more bytes for each of the first 64 such inserts of a table, and 8 for each such update. If more rows got random keys and the server's
+rows differ, the next write is refused, whatever it names.
+
 Up to three runs of such a script, and 4 bytes for each of the first 64 rows. If SQLite sorts, groups or buffers the rows of the
 SELECT, they have no source keys. An edited row then counts as another one, and a write that names it is refused.
 
@@ -33,7 +41,8 @@ from a replaced one, and guarded only random primary keys. A model checker found
 VALUES subquery, took a copied UUID for a random one, and missed the sources of triggers, lookups and recursive queries.
 
 ## Tests
-`known/k63_random_key_with_long_prefix` is expected to fail. In `testing/cases/`: `writes/derived_random_key_commits_on_another_row`,
+`known/k63_random_key_of_small_range` is expected to fail. In `testing/cases/`: `writes/computed_random_key_commits_on_another_row`,
+`writes/derived_random_key_commits_on_another_row`,
 `siblings/checked_write_commits_other_rowids_than_shown`,
 `device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
 `siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,

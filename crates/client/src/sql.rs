@@ -12,6 +12,7 @@ mod replay;
 mod scratch;
 mod session;
 mod settings;
+mod shown_rows;
 mod successors;
 mod transaction;
 mod write;

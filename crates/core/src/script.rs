@@ -9,6 +9,7 @@ mod conflict;
 mod derived;
 mod effects;
 mod expectation;
+pub mod random_keys;
 mod read_token;
 mod row_change;
 mod rowid_history;

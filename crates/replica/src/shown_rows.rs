@@ -23,6 +23,7 @@ use crate::{
 pub(crate) struct NamedValues {
     integers: BTreeSet<i64>,
     keys: Vec<u64>,
+    fragments: Vec<u32>,
 }
 
 impl NamedValues {
@@ -32,18 +33,26 @@ impl NamedValues {
             statements: queries.map(|it| it.statement.clone()).collect(),
             ..Script::default()
         };
-        let keys = sort_keys([script, &reads].map(Script::list_named_keys).concat());
-        Self { integers: collect_stated_integers(script), keys }
+        let keys = sort_keys([script, &reads].map(Script::list_stated_keys).concat());
+        let mut fragments = [script, &reads].map(Script::list_stated_fragments).concat();
+        fragments.sort_unstable();
+        Self { integers: collect_stated_integers(script), keys, fragments }
     }
 
-    fn contains_name(&self, name: RowName) -> bool {
-        match name {
+    /// Returns whether `later`, which has these values, contains the name of `row`.
+    fn contains_name(&self, row: &ShownRow, later: &OutboxEntry) -> bool {
+        match row.name {
             RowName::AssignedRowids(first, last) => {
                 self.integers.range(first..).next().is_some_and(|it| *it <= last)
             }
             RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
             RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
             RowName::UnlistedRandomKeys => true,
+            RowName::RandomFragment(fragment) => self.fragments.binary_search(&fragment).is_ok(),
+            RowName::ShortRandomKey(key, column) => {
+                self.keys.binary_search(&key).is_ok()
+                    && later.accesses.may_read_column(row.table, column)
+            }
         }
     }
 
@@ -57,7 +66,7 @@ impl NamedValues {
             // The row of a trigger often has the same rowid as the row that fired it.
             let is_ambiguous =
                 || earlier.shown_rows.iter().any(|it| it.is_direct && it.name == row.name);
-            self.contains_name(row.name)
+            self.contains_name(row, later)
                 && (row.is_direct || later.accesses.may_access_table(row.table) || !is_ambiguous())
         })
     }
@@ -70,15 +79,18 @@ impl NamedValues {
 
 /// A write can name such a row without using a key that its insert has written.
 fn has_random_key(row: &ShownRow) -> bool {
-    matches!(row.name, RowName::RandomKey(_))
+    matches!(
+        row.name,
+        RowName::RandomKey(_) | RowName::RandomFragment(_) | RowName::ShortRandomKey(..)
+    )
 }
 
 impl OutboxEntry {
-    /// Adds the inserted `rows` of a run of `script` that the application can see.
+    /// Adds the `rows` of a run of `script` that the application can see.
     pub fn add_shown_rows(&mut self, script: &Script, mut rows: Vec<ShownRow>) {
         // A value that the application has stated means the same in every run.
         let integers = std::cell::LazyCell::new(|| collect_integers(script, 0));
-        let keys = std::cell::LazyCell::new(|| script.list_named_keys());
+        let keys = std::cell::LazyCell::new(|| script.list_stated_keys());
         rows.retain(|row| match row.name {
             RowName::ExplicitRowid(rowid) => !integers.contains(&rowid),
             RowName::RandomKey(key) => keys.binary_search(&key).is_err(),
@@ -210,7 +222,7 @@ impl ReplicaState {
         let values = NamedValues::new(script);
         let is_named = |(id, row): &(TransactionId, ShownRow)| {
             *id != entry.get_id()
-                && values.contains_name(row.name)
+                && values.contains_name(row, entry)
                 && (row.is_direct
                     || has_random_key(row)
                     || entry.accesses.may_access_table(row.table))

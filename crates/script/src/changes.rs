@@ -284,7 +284,8 @@ impl ChangeTracker {
         {
             statement.parents.add_change(&event);
         }
-        self.effects.iter_mut().for_each(|effects| effects.add_change(&event, candidate));
+        let ordinal = new_rowid.and_then(|rowid| self.rowids.find_sequential_ordinal(table, rowid));
+        self.effects.iter_mut().for_each(|effects| effects.add_change(&event, candidate, ordinal));
         self.compare_change(&event)
     }
 

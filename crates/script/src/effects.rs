@@ -11,17 +11,16 @@ use lazypage_core::script::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::{RowEvent, RowImage};
-use crate::random_keys::RandomFragments;
-use crate::schema::{Column, Table};
+use crate::random_keys::{RandomKeyTracker, RandomRow, UnclassifiedValues};
+use crate::schema::Table;
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
-use crate::write_set::compute_value_key;
 use crate::{RunMode, RunOptions};
 
 /// By [`ShownInsert::location`]: the reserved rowids that stay in use there. All others are avoided.
 pub type KeptRowids = BTreeMap<ShortHash, Vec<i64>>;
 
-fn shorten_hash(hash: u64) -> ShortHash {
+pub fn shorten_hash(hash: u64) -> ShortHash {
     (hash as u32).to_le_bytes()
 }
 
@@ -39,7 +38,7 @@ pub struct InsertSource {
 struct InsertedRow {
     rowid: i64,
     rowid_name: Option<RowName>,
-    value_keys: Vec<u64>,
+    random_row: Option<RandomRow>,
     key_hash: u64,
     value_hash: u64,
     /// For a row that a loop has produced: covers its key and those of its source rows.
@@ -62,7 +61,8 @@ struct InsertGroup {
 #[derive(Default)]
 struct TableState {
     effects: TableEffects,
-    has_key: bool,
+    /// The updates that follow a random number.
+    update_count: usize,
     insert_count: usize,
     insert_digests: [u64; 2],
     /// The lowest and highest assigned rowid of the rows without a hash.
@@ -79,8 +79,7 @@ pub struct EffectTracker {
     values_table: Option<ShortHash>,
     statement_hash: u64,
     highest_surplus_rowid: i64,
-    has_used_random: bool,
-    random_fragments: RandomFragments,
+    random_keys: RandomKeyTracker,
     /// Set by CREATE TABLE AS, whose rows no hook reports.
     has_unreported_rows: bool,
     is_recording: bool,
@@ -100,19 +99,31 @@ pub struct EffectTracker {
 pub struct TrackedEffects {
     pub effects: Option<Box<RunEffects>>,
     pub shown_rows: Vec<ShownRow>,
+    pub unclassified_values: UnclassifiedValues,
     pub shown_inserts: Vec<ShownInsert>,
     /// If it has more locations than the run began with, the run must be repeated.
     pub kept_rowids: KeptRowids,
 }
 
-fn add_digests(sums: &mut [u64; 2], digests: [u64; 2]) {
+pub fn add_digests(sums: &mut [u64; 2], digests: [u64; 2]) {
     *sums = [0, 1].map(|index| sums[index].wrapping_add(digests[index]));
 }
 
-fn hash_row_key(table: &Table, image: &RowImage<'_>, seed: u64) -> u64 {
-    let rowid = if table.has_rowid { image.rowid } else { 0 };
+fn hash_row_key(table: &Table, image: &RowImage<'_>, rowid: i64, seed: u64) -> u64 {
+    let rowid = if table.has_rowid { rowid } else { 0 };
     let seed = ValueRef::Integer(rowid).compute_hash(seed);
     table.iterate_key(&image.values).fold(seed, |hash, (_, value)| value.compute_hash(hash))
+}
+
+fn hash_assigned_values(event: &RowEvent<'_>, mut hash: u64) -> u64 {
+    for (index, value) in event.new.iter().flat_map(|new| &new.values).enumerate() {
+        // An added column does not change the hash of a row that has no value in it.
+        let is_default = || event.table.columns[index].is_default(*value);
+        if event.is_assigned(index) && (event.old.is_some() || !is_default()) {
+            hash = value.compute_hash(hash.wrapping_add(index as u64));
+        }
+    }
+    hash
 }
 
 impl EffectTracker {
@@ -135,6 +146,7 @@ impl EffectTracker {
     pub fn begin_statement(&mut self, step: &Step<'_>) {
         let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
         self.groups.clear();
+        self.random_keys.begin_statement();
         self.has_unreported_rows |= accesses.has_select && !accesses.created_tables.is_empty();
         let target = accesses.target.as_ref().filter(|_| prepared.inserts_values_clause);
         self.values_table = target.map(|(_, name)| hash_name(name));
@@ -154,9 +166,7 @@ impl EffectTracker {
     }
 
     pub fn add_random_number(&mut self, number: u64) {
-        if self.is_recording {
-            self.random_fragments.add_number(number);
-        }
+        self.random_keys.add_number(number, self.is_recording);
     }
 
     pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
@@ -174,26 +184,34 @@ impl EffectTracker {
         &mut self.insert_source
     }
 
-    /// `is_reserved` is set if the new row's id is from the script's allocator.
-    pub fn add_change(&mut self, event: &RowEvent<'_>, is_reserved: Option<bool>) {
+    /// `is_reserved` is set if the new row's id is from the script's allocator, and `ordinal` if this
+    /// transaction has numbered the row in a sequential table.
+    pub fn add_change(
+        &mut self,
+        event: &RowEvent<'_>,
+        is_reserved: Option<bool>,
+        ordinal: Option<u64>,
+    ) {
         let (table, table_hash) = (event.table, hash_name(&event.table.name));
         let is_of_values_clause = self.is_of_values_clause(table, event.is_direct);
         let state = self.tables.entry(table_hash).or_default();
         let seed = u32::from_le_bytes(table_hash).into();
         let [old_key_hash, key_hash] = [&event.old, &event.new]
-            .map(|image| image.as_ref().map_or(0, |image| hash_row_key(table, image, seed)));
-        let mut value_hash = key_hash;
-        for (index, value) in event.new.iter().flat_map(|new| &new.values).enumerate() {
-            // An added column does not change the hash of a row that has no value in it.
-            let is_default = || table.columns[index].is_default(*value);
-            if event.is_assigned(index) && (event.old.is_some() || !is_default()) {
-                value_hash = value.compute_hash(value_hash.wrapping_add(index as u64));
-            }
-        }
+            .map(|image| image.as_ref().map_or(0, |it| hash_row_key(table, it, it.rowid, seed)));
+        let value_hash = hash_assigned_values(event, key_hash);
         let hashes = [old_key_hash, value_hash].map(u64::to_le_bytes);
         state.effects.change_digest =
             xxh3_64_with_seed(hashes.as_flattened(), state.effects.change_digest);
-        let (None, Some(new)) = (&event.old, &event.new) else { return };
+        let Some(new) = &event.new else { return };
+        // A placeholder and the number that replaces it belong to the same row.
+        let (key_hash, value_hash) = ordinal.map_or((key_hash, value_hash), |ordinal| {
+            let key_hash = hash_row_key(table, new, ordinal as i64, !seed);
+            (key_hash, hash_assigned_values(event, key_hash))
+        });
+        if event.old.is_some() {
+            let identity = if ordinal.is_some() { key_hash } else { old_key_hash };
+            return self.add_update(event, table_hash, [identity, value_hash]);
+        }
 
         let (rowid, is_direct) = (new.rowid, event.is_direct);
         let is_assigned =
@@ -210,9 +228,19 @@ impl EffectTracker {
             0 => xxh3_64_with_seed(&source.key_hash.to_le_bytes(), key_hash),
             _ => value_hash,
         });
-        add_digests(&mut group.digests, [source_hash.unwrap_or(value_hash), value_hash]);
+        let hashes = [source_hash.unwrap_or(value_hash), value_hash];
+        add_digests(&mut group.digests, hashes);
         group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
-        state.has_key = table.key_column_count > 0 || source.unique_columns != 0;
+        let has_key = table.key_column_count > 0 || source.unique_columns != 0;
+        let mut random_row = self.random_keys.add_row(table_hash, hashes, is_direct, has_key);
+        if let Some(row) = random_row.as_mut().filter(|_| self.is_recording)
+            && state.insert_count + group.row_count <= MAX_HASHED_ROW_COUNT
+        {
+            let has_chosen_rowid = has_final_rowid && !is_assigned && table.rowid_alias.is_some();
+            let chosen_rowid = has_chosen_rowid.then_some(rowid);
+            let is_fixed = is_of_values_clause && group.row_count == 1;
+            self.random_keys.name_values(row, event, source.unique_columns, chosen_rowid, is_fixed);
+        }
         if state.insert_count + group.row_count > MAX_HASHED_ROW_COUNT
             && is_assigned
             && has_final_rowid
@@ -225,25 +253,10 @@ impl EffectTracker {
                 true => Some(RowName::AssignedRowids(rowid, rowid)),
                 false => is_of_values_clause.then_some(RowName::ExplicitRowid(rowid)),
             };
-            let is_reference = |column: &Column| {
-                table
-                    .references
-                    .iter()
-                    .filter_map(|it| it.column)
-                    .any(|index| table.columns[index].position == column.position)
-            };
-            let is_unique = |position| position < 64 && source.unique_columns >> position & 1 == 1;
-            let key =
-                table.columns.iter().zip(new.values.iter().copied()).filter(|(column, value)| {
-                    self.is_recording
-                        && (((column.is_primary_key || is_unique(column.position))
-                            && !is_reference(column))
-                            || self.random_fragments.is_random(*value))
-                });
             group.first_rows.push(InsertedRow {
                 rowid,
                 rowid_name: rowid_name.filter(|_| has_final_rowid),
-                value_keys: key.filter_map(|(_, value)| compute_value_key(value)).collect(),
+                random_row,
                 key_hash,
                 value_hash,
                 source_hash,
@@ -257,8 +270,26 @@ impl EffectTracker {
         }
     }
 
-    pub fn end_statement(&mut self, step: &Step<'_>, has_used_random: bool) {
-        self.has_used_random |= has_used_random;
+    /// `hashes` cover the row's old key, and its new key and assigned values.
+    fn add_update(&mut self, event: &RowEvent<'_>, table: ShortHash, hashes: [u64; 2]) {
+        let row = self.random_keys.add_row(table, hashes, event.is_direct, false);
+        let state = self.tables.entry(table).or_default();
+        let Some(mut row) = row.filter(|_| state.update_count < MAX_HASHED_ROW_COUNT) else {
+            return;
+        };
+        state.update_count += 1;
+        if self.is_recording {
+            let [old_rowid, new_rowid] =
+                [&event.old, &event.new].map(|it| Some(it.as_ref()?.rowid));
+            let chosen_rowid =
+                new_rowid.filter(|_| event.table.has_rowid && old_rowid != new_rowid);
+            self.random_keys.name_values(&mut row, event, 0, chosen_rowid, false);
+        }
+        let hashes = self.random_keys.list_row(table, row, hashes[0], Some(hashes[1]));
+        state.effects.insert_hashes.extend(hashes);
+    }
+
+    pub fn end_statement(&mut self, step: &Step<'_>) {
         for ((table, is_of_values_clause), group) in std::mem::take(&mut self.groups) {
             if !is_of_values_clause && group.has_reserved_rowid {
                 self.compare_shown_insert(table, &group, step.expected.is_some());
@@ -270,14 +301,23 @@ impl EffectTracker {
             for row in group.first_rows.into_iter().take(hashed_count) {
                 let is_named_by_key = group.row_count == 1 || group.has_reserved_rowid;
                 let first_hash = if is_named_by_key { row.key_hash } else { row.value_hash };
-                let hashes =
-                    [row.source_hash.unwrap_or(first_hash), row.value_hash].map(shorten_hash);
+                let identity = row.source_hash.unwrap_or(first_hash);
+                let hashes = [identity, row.value_hash].map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
-                let keys = row.value_keys.into_iter().filter(|_| self.has_used_random);
-                let names = keys.map(RowName::RandomKey).chain(row.rowid_name);
-                let describe_row =
-                    |name| ShownRow { name, table, is_direct: row.is_direct, hashes };
-                self.shown_rows.extend(names.filter(|_| self.is_recording).map(describe_row));
+                if let Some(random_row) = row.random_row {
+                    let value_hash = (!is_of_values_clause).then_some(row.value_hash);
+                    let [hash, _] =
+                        self.random_keys.list_row(table, random_row, identity, value_hash);
+                    state.effects.insert_hashes.push(hash);
+                }
+                let name = row.rowid_name.filter(|_| self.is_recording);
+                let is_direct = row.is_direct;
+                self.shown_rows.extend(name.map(|name| ShownRow {
+                    name,
+                    table,
+                    is_direct,
+                    hashes,
+                }));
             }
         }
     }
@@ -316,12 +356,12 @@ impl EffectTracker {
             if state.insert_count > MAX_HASHED_ROW_COUNT {
                 let hashes = state.insert_digests.map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
-                let has_random_keys = self.has_used_random && state.has_key;
                 let rowids = state.unhashed_rowids.map(|it| RowName::AssignedRowids(it.0, it.1));
-                let keys = has_random_keys.then_some(RowName::UnlistedRandomKeys);
                 let describe_rows = |name| ShownRow { name, table, is_direct: false, hashes };
-                self.shown_rows.extend(rowids.into_iter().chain(keys).map(describe_rows));
+                self.shown_rows.extend(rowids.map(describe_rows));
             }
+            let remaining_hashes = self.random_keys.list_remaining_rows(table);
+            state.effects.insert_hashes.extend(remaining_hashes.into_iter().flatten());
             state.effects.insert_hashes.dedup();
             tables.push(TableEffects { table, ..state.effects });
         }
@@ -332,7 +372,10 @@ impl EffectTracker {
             lacks_read_token: self.lacks_read_token,
             is_forced: false,
         };
+        let (random_names, unclassified_values) = self.random_keys.into_names();
+        self.shown_rows.extend(random_names);
         TrackedEffects {
+            unclassified_values,
             effects: (!self.has_unreported_rows).then(|| Box::new(effects)),
             shown_rows: self.shown_rows,
             shown_inserts: self.shown_inserts.into_values().collect(),

@@ -41,6 +41,7 @@ pub use options::{
 };
 pub use parents::is_read_optional;
 pub use pool::{AttachedSource, ConnectionPool, PooledConnection};
+pub use random_keys::UnclassifiedValues;
 pub use sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};
 pub use sqlite::get_sqlite_version;
 pub use time_zone::{capture_time_zone, read_system_transitions};

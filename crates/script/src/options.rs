@@ -192,8 +192,10 @@ pub struct Execution {
     pub settings: Settings,
     /// Must be committed together with `changes`.
     pub rowid_changes: RowidChanges,
-    /// In the two recording modes: the inserted rows that a later write can name.
+    /// In the two recording modes: the rows that a later write can name.
     pub shown_rows: Vec<ShownRow>,
+    /// Further names of its rows, if they are random.
+    pub unclassified_values: crate::UnclassifiedValues,
     pub(crate) kept_rowids: crate::effects::KeptRowids,
 }
 

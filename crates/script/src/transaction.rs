@@ -185,6 +185,7 @@ impl Transaction {
             settings,
             rowid_changes: tracker.rowid_changes,
             shown_rows: tracked.shown_rows,
+            unclassified_values: tracked.unclassified_values,
             kept_rowids: tracked.kept_rowids,
         })
     }

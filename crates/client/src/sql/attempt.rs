@@ -484,6 +484,7 @@ impl Replica {
         // A strict transaction that has outgrown its recording is kept as pages alone.
         let keeps_script = recorded.is_some() || script.statements.iter().any(is_vacuum);
         let script = recorded.map_or(script, Arc::new);
+        let shown_rows = session.take_shown_rows(&script, &mut execution);
         // A failure to extend the view must not fail the write. The next read replays it.
         let is_applied = (!is_strict || script.based_on.is_some())
             && session.apply_changes(execution.changes.as_ref()).is_ok();
@@ -491,9 +492,7 @@ impl Replica {
         session.get_reader().may_fetch = false;
         let successor_token = token.and_then(|token| session.repeat_queries(token).ok());
         if keeps_script {
-            let skipped_tables = session.list_skipped_tables();
-            execution.shown_rows.retain(|row| !skipped_tables.contains(&row.table));
-            entry.add_shown_rows(&script, execution.shown_rows);
+            entry.add_shown_rows(&script, shown_rows);
             entry.accesses = session.list_accesses(&script);
             entry.set_script(script);
         }

@@ -362,9 +362,7 @@ impl Session {
         // A partial recording verifies only the tables that its run did not skip.
         let has_never_run = || script.statements.iter().all(|it| it.expect.is_none());
         if let Some(recorded) = execution.script.take() {
-            let (mut rows, skipped_tables) =
-                (std::mem::take(&mut execution.shown_rows), self.list_skipped_tables());
-            rows.retain(|row| !skipped_tables.contains(&row.table));
+            let rows = self.take_shown_rows(&recorded, execution);
             let _ = engine.lock().state.store_shown_run(id, recorded, rows);
         } else if entry.needs_recording()
             && (self.get_omission() < Omission::Writes || has_never_run())
@@ -387,11 +385,11 @@ impl Session {
             false => self.run_entry(entry, &script),
         };
         match result {
-            Ok(execution) => {
-                if let Some(script) = execution.script {
-                    let result = engine.update(|shared| {
-                        shared.state.store_shown_run(id, script, execution.shown_rows)
-                    });
+            Ok(mut execution) => {
+                if let Some(script) = execution.script.take() {
+                    let rows = self.take_shown_rows(&script, &mut execution);
+                    let result =
+                        engine.update(|shared| shared.state.store_shown_run(id, script, rows));
                     // The server would record it without the writes that no exchange can carry.
                     // Only a recording that exceeds a limit is left to it, since that never fits.
                     if let Err(error) = result

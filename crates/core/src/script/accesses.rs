@@ -76,6 +76,12 @@ impl ScriptAccesses {
         read.iter().chain(written).any(|access| access.0 == table)
     }
 
+    /// Returns whether it can read `column` of `table`.
+    pub fn may_read_column(&self, table: ShortHash, column: ShortHash) -> bool {
+        let Self::Listed { read, .. } = self else { return true };
+        has_overlap(read, &[(table, TablePart::Column(column))])
+    }
+
     /// Returns whether it can give a row a new key, which any later write can store.
     pub fn may_create_key(&self) -> bool {
         let Self::Listed { written, .. } = self else { return true };

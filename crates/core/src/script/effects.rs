@@ -42,7 +42,7 @@ pub struct TableEffects {
     /// Covers the key of each changed row, and each value that was inserted or assigned, in order.
     #[serde(with = "postcard::fixint::le")]
     pub change_digest: u64,
-    /// The [`ShownRow::hashes`] of its inserts.
+    /// The [`ShownRow::hashes`] of its inserts, and of its updates that follow a random number.
     pub insert_hashes: Vec<ShortHash>,
 }
 
@@ -69,8 +69,8 @@ impl RunEffects {
     }
 }
 
-/// A value that a run has chosen for an inserted row, and by which a later write can name that row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A value that a run has chosen for a row, and by which a later write can name that row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RowName {
     /// The rowids from the first to the second, which the write has left to SQLite.
     AssignedRowids(i64, i64),
@@ -80,9 +80,14 @@ pub enum RowName {
     RandomKey(u64),
     /// Any of the random keys that are not listed.
     UnlistedRandomKeys,
+    /// A [fragment](super::random_keys) of a random number in a value, and in most that are made from it.
+    RandomFragment(u32),
+    /// Like `RandomKey`, for a value so short that many writes contain it by chance. Only one that
+    /// reads this column names the row.
+    ShortRandomKey(u64, ShortHash),
 }
 
-/// An inserted row that a run on the device has shown, or all rows of a table past the hashed ones.
+/// A row that a run on the device has shown, or all rows of a table past the hashed ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShownRow {
     pub name: RowName,
@@ -91,7 +96,8 @@ pub struct ShownRow {
     pub is_direct: bool,
     /// Another run has inserted the same row if it has one of these. The first covers its key, and
     /// those of the rows that a SELECT has made it from. The second covers all its values, and stands for
-    /// the first too if those rows have no keys.
+    /// the first too if those rows have no keys. For a random name, the first also covers which of its
+    /// statement's random numbers the row has received.
     pub hashes: [ShortHash; 2],
 }
 

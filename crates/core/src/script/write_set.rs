@@ -16,7 +16,7 @@ use crate::{Result, bail};
 pub const VOLUME_KEY: u64 = 0;
 
 /// The leading bytes of a text or blob that its key covers.
-const KEY_PREFIX_BYTES: usize = 64;
+pub(super) const KEY_PREFIX_BYTES: usize = 64;
 /// The lengths of an allocated rowid or a placeholder in decimal.
 const ROWID_DIGITS: std::ops::RangeInclusive<usize> = 14..=16;
 
@@ -104,8 +104,15 @@ pub fn add_rowid_keys<'a>(keys: &mut Vec<u64>, sql: &str, values: impl Iterator<
     }
 }
 
-/// Adds the key of each string, blob or number literal in `sql` to `keys`.
-fn add_literal_keys(keys: &mut Vec<u64>, sql: &str) {
+/// A literal or a parameter, without the distinctions that no key makes.
+pub(super) enum StatedValue<'a> {
+    Integer(i128),
+    Real(f64),
+    Bytes(&'a [u8]),
+}
+
+/// Calls `visit` with each string, blob or integer literal in `sql`.
+fn visit_literals(sql: &str, visit: &mut impl FnMut(StatedValue<'_>)) {
     let mut tokens = tokenize(sql).peekable();
     while let Some(token) = tokens.next() {
         let mut end = token.offset + token.text.len();
@@ -118,15 +125,16 @@ fn add_literal_keys(keys: &mut Vec<u64>, sql: &str) {
             }
             let literal = &sql[token.offset + 1..end];
             let text = literal.strip_suffix('\'').unwrap_or(literal).replace("''", "'");
-            keys.push(compute_bytes_key(text.as_bytes()));
+            visit(StatedValue::Bytes(text.as_bytes()));
         } else if token.is_keyword("x")
             && let Some(digits) = tokens.next_if(|it| it.offset == end && it.text.starts_with('\''))
         {
-            keys.extend(
-                hex::decode(digits.text.trim_matches('\'')).map(|it| compute_bytes_key(&it)),
-            );
+            if let Ok(bytes) = hex::decode(digits.text.trim_matches('\'')) {
+                visit(StatedValue::Bytes(&bytes));
+            }
         } else if let Ok(number) = token.text.parse::<u64>() {
-            keys.extend([number as f64, -(number as f64)].map(compute_number_key));
+            visit(StatedValue::Integer(number.into()));
+            visit(StatedValue::Integer(-i128::from(number)));
         }
     }
 }
@@ -176,17 +184,30 @@ impl Script {
         let mut keys = vec![VOLUME_KEY];
         for statement in &self.statements {
             add_rowid_keys(&mut keys, &statement.sql, [].iter());
-            add_literal_keys(&mut keys, &statement.sql);
         }
         add_rowid_keys(&mut keys, "", self.iterate_parameters());
-        keys.extend(self.iterate_parameters().filter_map(|value| match value {
-            Value::Null => None,
-            Value::Integer(integer) => Some(compute_number_key(*integer as f64)),
-            Value::Real(real) => Some(compute_number_key(*real)),
-            Value::Text(text) => Some(compute_bytes_key(text.as_bytes())),
-            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => Some(compute_bytes_key(bytes)),
-        }));
+        self.visit_stated_values(|value| {
+            keys.push(match value {
+                StatedValue::Integer(integer) => compute_number_key(integer as f64),
+                StatedValue::Real(real) => compute_number_key(real),
+                StatedValue::Bytes(bytes) => compute_bytes_key(bytes),
+            })
+        });
         sort_keys(keys)
+    }
+
+    /// Calls `visit` with each literal and parameter that is not NULL.
+    pub(super) fn visit_stated_values(&self, mut visit: impl FnMut(StatedValue<'_>)) {
+        self.statements.iter().for_each(|statement| visit_literals(&statement.sql, &mut visit));
+        for value in self.iterate_parameters() {
+            visit(match value {
+                Value::Null => continue,
+                Value::Integer(integer) => StatedValue::Integer((*integer).into()),
+                Value::Real(real) => StatedValue::Real(*real),
+                Value::Text(text) => StatedValue::Bytes(text.as_bytes()),
+                Value::Blob(bytes) | Value::NonUtf8Text(bytes) => StatedValue::Bytes(bytes),
+            });
+        }
     }
 
     /// Returns the written keys that are known without running the script, ascending.

@@ -161,8 +161,7 @@ pub fn run_step<'a>(
     let result = run_tracked_statement(session, step, arguments, sink);
     let mut tracker = callbacks.tracker.borrow_mut();
     let digests = tracker.statement.take().map(|statement| statement.digests).unwrap_or_default();
-    let has_used_random = callbacks.random_state.get() != step.seed;
-    tracker.effects.iter_mut().for_each(|effects| effects.end_statement(step, has_used_random));
+    tracker.effects.iter_mut().for_each(|effects| effects.end_statement(step));
     if let Some(recorder) = &mut tracker.recorder {
         match (&result, &step.prepared.accesses.savepoint) {
             (Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }), _) => {

@@ -1,0 +1,52 @@
+//! Completes the names by which a later write can refer to the rows of a local run.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Result,
+    script::{RowidSource, Script, ShownRow},
+};
+use lazypage_script::{Execution, RunMode, RunOptions};
+
+use super::session::Session;
+
+/// The low 16 bits of a seed select the rowids of a replica without a slot, and must stay.
+const SEED_DIFFERENCE: u64 = 1 << 32;
+
+impl Session {
+    /// Takes the names of `execution`, which has recorded `script` and is not in the view yet.
+    pub(super) fn take_shown_rows(
+        &mut self,
+        script: &Script,
+        execution: &mut Execution,
+    ) -> Vec<ShownRow> {
+        let mut rows = std::mem::take(&mut execution.shown_rows);
+        let values = std::mem::take(&mut execution.unclassified_values);
+        // A `strict` write can call functions of the application, and never runs on other rows.
+        if !values.is_empty() && script.rowids != RowidSource::Native {
+            let other_run = self.run_with_other_seed(script).ok();
+            let other_values = other_run.as_ref().map(|run| &run.unclassified_values);
+            rows.extend(values.select_random_values(other_values));
+        }
+        let skipped_tables = self.list_skipped_tables();
+        rows.retain(|row| !skipped_tables.contains(&row.table));
+        rows
+    }
+
+    /// Runs `script` on the resident pages of the view, in a session of its own.
+    fn run_with_other_seed(&mut self, script: &Script) -> Result<Execution> {
+        let mut script = Script { seed: script.seed ^ SEED_DIFFERENCE, ..script.to_wire() };
+        script.clear_expectations();
+        script.set_shown_inserts(Vec::new());
+        let reader = self.get_reader();
+        let mut session = Session::open(&reader.engine, reader.view.clone(), false)?;
+        session.allow_partial_writes();
+        let options = RunOptions {
+            skip_row_guards: true,
+            discard_rows: true,
+            is_bounded: true,
+            ..RunMode::RecordScript.into()
+        };
+        session.run_script(&Arc::new(script), options)
+    }
+}
