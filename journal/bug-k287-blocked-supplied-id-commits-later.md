@@ -1,6 +1,6 @@
 # K287: a supplied id that was blocked at its submission commits when it is repeated
 
-Status: partly fixed. A `Blocked` for a void rowid is not recorded: `known/k287_id_blocked_by_void_rowid`.
+Status: fixed
 
 **Found by.** The black-box checker of the promises, under faults.
 
@@ -9,7 +9,10 @@ Status: partly fixed. A `Blocked` for a void rowid is not recorded: `known/k287_
 **Cause.** The device returned that error without storing an entry, so the servers had no record of the id.
 
 **Fix.** A write with a supplied id is stored as being cancelled, and the servers record the refusal.
+A write that names a void row must fail at once, also offline, because the next write may name that row. So its id is stored like
+that of a discarded write, and an online call waits until the servers have recorded it.
 
 **Cost.** One round trip.
 
-**Tests.** `supplied_id_that_is_blocked_at_its_submission_is_cancelled` in `crates/replica/tests/replica/outbox.rs`.
+**Tests.** `writes/id_blocked_by_void_rowid_commits`, and
+`supplied_id_that_is_blocked_at_its_submission_is_cancelled` in `crates/replica/tests/replica/outbox.rs`.

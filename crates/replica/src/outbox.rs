@@ -19,12 +19,29 @@ use lazypage_core::{
 
 use crate::{
     EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode, ledger::Change,
-    script_file::Extent,
+    retry::VoidRowid, script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
 /// Large scripts and spilled pages are on disk, and do not count.
 const MAX_OUTBOX_MEMORY_BYTES: u64 = 512 << 20;
+
+impl OutboxEntry {
+    /// Returns the entry that only makes the servers record a refusal for this id.
+    fn to_discarded(&self) -> Self {
+        Self {
+            sequence: self.sequence,
+            is_sent: self.is_sent,
+            state: EntryState::Discarding,
+            ..Self::new(self.reference, self.digest, WriteMode::Script)
+        }
+    }
+
+    /// Returns whether it stands for a write whose submission has failed with `Blocked`.
+    pub fn is_blocked_submission(&self) -> bool {
+        self.state == EntryState::Discarding && self.void_rowid.is_some()
+    }
+}
 
 impl ReplicaState {
     /// Returns the sequence that the next entry gets.
@@ -203,7 +220,16 @@ impl ReplicaState {
         entry.sequence = entries.get_next_sequence();
         self.mark_base_stale_if_failed(&mut entry);
         self.require_failed_entries(&mut entry)?;
-        self.check_void_rows(&entry)?;
+        if let Err(error) = self.check_void_rows(&entry) {
+            // The caller is told at once, since the next write may name the row. Only the servers can
+            // make the refusal hold for a repetition.
+            if entry.reference.is_supplied {
+                let void_rowid = Some(VoidRowid::Reassignable);
+                let discarded = OutboxEntry { void_rowid, ..entry.to_discarded() };
+                self.ledger.commit_changes(vec![Change::EntryStored(Box::new(discarded))])?;
+            }
+            return Err(error);
+        }
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
     }
@@ -399,12 +425,7 @@ impl ReplicaState {
             && matches!(entry.state, EntryState::Refused { is_recorded: false, .. });
         let change = match entry.get_error() {
             Some(_) if !needs_record => Change::EntryRemoved(id),
-            _ => Change::EntryStored(Box::new(OutboxEntry {
-                sequence: entry.sequence,
-                is_sent: entry.is_sent,
-                state: EntryState::Discarding,
-                ..OutboxEntry::new(entry.reference, entry.digest, WriteMode::Script)
-            })),
+            _ => Change::EntryStored(Box::new(entry.to_discarded())),
         };
         self.require_in_provisional_dependents(id, true);
         self.withdraw_resolved_dependents(id)?;

@@ -233,7 +233,7 @@ impl ReplicaState {
         bail!(
             Blocked,
             "this write contains a key that write {id} has shown for a row which it did not commit, and \
-             another row may have that key: read the row again, and repeat the write"
+             another row may have that key: read the row again, and submit a new write"
         )
     }
 }

@@ -1,0 +1,39 @@
+"""Input: a write with a supplied id fails with `Blocked`, because it contains a rowid that
+was shown but not committed. The same device or another repeats it under the same id.
+Expected: (C9, K287) the repetition has the first outcome.
+Fault: the repetition commits, because this refusal at submission is not recorded.
+"""
+
+import uuid
+
+from support import Cluster, capture_error, check_result, exit_with_status, upload_outbox
+
+INSERT_SQL = "INSERT INTO job(priority) VALUES (0)"
+
+cluster = Cluster("--shards", 1)
+for name, priority, is_offline in (
+    ("control: another number", 5, False),
+    ("the void rowid, online", 2, False),
+    ("the void rowid, offline", 2, True),
+):
+    volume = cluster.create_volume("CREATE TABLE job(id INTEGER PRIMARY KEY, priority)")
+    insert_id, update_id = str(uuid.uuid4()), str(uuid.uuid4())
+    cluster.open_replica(volume).execute(INSERT_SQL, transaction_id=insert_id)
+    device = cluster.open_resident_replica(volume)
+    device.set_offline(True)
+    device.execute(INSERT_SQL, mode="strict", transaction_id=insert_id)
+    assert not upload_outbox(device)
+    update_sql = f"UPDATE job SET priority = {priority}"
+    device.set_offline(is_offline)
+    errors = [
+        capture_error(device.execute, update_sql, transaction_id=update_id)[1] for _ in range(2)
+    ]
+    refusals = upload_outbox(device) if is_offline else []
+    for replica in (cluster.open_replica(volume), device):
+        errors.append(capture_error(replica.execute, update_sql, transaction_id=update_id)[1])
+    rows = cluster.read_committed_rows(volume, "SELECT priority FROM job")
+    actual = ({error and error.kind for error in errors}, rows, refusals, device.list_outbox())
+    expected = ({"Blocked"}, [(0,)]) if priority == 2 else ({None}, [(5,)])
+    check_result(name, actual == (*expected, [], []), actual)
+    device.execute(update_sql)
+exit_with_status()
