@@ -1,6 +1,6 @@
 # K54: a refusal does not block a write without a local run
 
-Status: partly fixed. A browser limits only the instructions, so an endless query on growing values may still hang it. That has no test.
+Status: fixed
 
 ## Found by
 A model tester of the replica and outbox.
@@ -26,5 +26,9 @@ In `testing/cases/`: `device/refused_write_does_not_block_script_without_local_r
 `siblings/write_is_recorded_without_refused_strict_predecessor`.
 
 **Regression.** The device ran an endless script without a limit, and hung. A write that has never run on the device now gets 400 million
-instructions there, 10 s of CPU time except in a browser, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
+instructions there, 10 s of CPU time, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
 its tables as unreadable. Tests: `device/endless_script_behind_refusal_hangs_device`, `device/endless_path_query_behind_refusal_hangs_device`.
+
+A browser has no CPU clock, and at first had no time limit. It now uses the elapsed time, as Windows does. A gap between two samples counts as
+at most 1 s, because the tab may have been suspended. The time of page reads is not counted on any system: they can wait for the network, which
+would cancel a valid `checked` write. That costs two clock readings for each page of such a run. Test: `browser/browser_endless_script_behind_refusal_hangs`.

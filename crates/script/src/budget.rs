@@ -4,12 +4,18 @@
 //! untrusted SQL also needs a process that can be killed.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use lazypage_core::{Result, bail};
+use web_time::Instant;
 
 /// The thread's CPU clock needs a system call, so it is read at most this often.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(2);
+/// Without that clock, a longer time between two samples counts as this. The process may have been
+/// suspended.
+const MAX_SAMPLE_TIME: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Set during a short run. It covers all transactions of the run.
@@ -43,15 +49,24 @@ pub(crate) fn abandon_short_run() {
 #[derive(Clone, Copy)]
 pub struct CpuMeter {
     limit: Duration,
-    started_at: Instant,
+    /// The sum of the times between its samples.
+    elapsed_time: Duration,
     sampled_at: Instant,
     initial_cpu_time: Option<Duration>,
 }
 
 impl CpuMeter {
     pub fn start(limit: Duration) -> Self {
-        let now = Instant::now();
-        Self { limit, started_at: now, sampled_at: now, initial_cpu_time: None }
+        Self {
+            limit,
+            elapsed_time: Duration::ZERO,
+            sampled_at: Instant::now(),
+            initial_cpu_time: None,
+        }
+    }
+
+    pub fn extend_limit(&mut self, time: Duration) {
+        self.limit = self.limit.saturating_add(time);
     }
 
     /// Fails with `LimitExceeded` once the limit is used up. A short run's limit replaces it.
@@ -70,12 +85,31 @@ impl CpuMeter {
         if now - self.sampled_at < SAMPLING_INTERVAL {
             return Ok(());
         }
+        self.elapsed_time += (now - self.sampled_at).min(MAX_SAMPLE_TIME);
         self.sampled_at = now;
-        let cpu_time = read_thread_cpu_time().unwrap_or(now - self.started_at);
+        let cpu_time = read_thread_cpu_time().unwrap_or(self.elapsed_time);
         if cpu_time.saturating_sub(*self.initial_cpu_time.get_or_insert(cpu_time)) > self.limit {
             bail!(LimitExceeded, "the transaction exceeds max_cpu_time of {:?}", self.limit);
         }
         Ok(())
+    }
+}
+
+/// Sums the time of a transaction's page reads, which can wait for the network. Clones share the sum.
+#[derive(Clone, Default)]
+pub struct PageReadTimer(Arc<AtomicU64>);
+
+impl PageReadTimer {
+    pub fn measure_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let started_at = Instant::now();
+        let result = read();
+        self.0.fetch_add(started_at.elapsed().as_nanos() as u64, Ordering::Relaxed);
+        result
+    }
+
+    /// Returns the time since the last call.
+    pub fn take_time(&self) -> Duration {
+        Duration::from_nanos(self.0.swap(0, Ordering::Relaxed))
     }
 }
 

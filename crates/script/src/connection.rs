@@ -12,7 +12,7 @@ use lazypage_vfs::{
 };
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
-use crate::budget::CpuMeter;
+use crate::budget::{CpuMeter, PageReadTimer};
 use crate::effects::KeptRowids;
 use crate::overlay::LayeredSource;
 use crate::session::Session;
@@ -391,7 +391,13 @@ impl<S: PageSource + 'static> Connection<S> {
         });
     }
 
+    fn set_read_timer(&mut self, timer: Option<PageReadTimer>) {
+        self.get_overlay().read_timer.clone_from(&timer);
+        self.session.handle.callbacks.read_timer.replace(timer);
+    }
+
     fn apply_limits(&mut self, sandbox: Option<Sandbox>) {
+        self.set_read_timer(None);
         self.limit_files(sandbox);
         self.session.handle.callbacks.remaining_instruction_count.set(None);
         let memory_bytes =
@@ -434,10 +440,10 @@ impl<S: PageSource + 'static> Connection<S> {
             limits.max_dirty_bytes *= 4;
             limits.max_temporary_bytes *= 4;
             self.limit_files(Some(limits));
-            // An instruction on a large value is slow. A browser has no clock for this.
-            let meter =
-                (!cfg!(target_family = "wasm")).then(|| CpuMeter::start(5 * limits.max_cpu_time));
-            self.session.handle.callbacks.cpu_meter.replace(meter);
+            // An instruction on a large value is slow.
+            let meter = CpuMeter::start(5 * limits.max_cpu_time);
+            self.session.handle.callbacks.cpu_meter.replace(Some(meter));
+            self.set_read_timer(Some(PageReadTimer::default()));
             self.session
                 .handle
                 .callbacks

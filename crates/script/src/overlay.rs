@@ -7,6 +7,8 @@ use lazypage_core::limits::check_limit;
 use lazypage_core::{PageIndex, PageSet, PageSize, Result, bail, error};
 use lazypage_vfs::{ContentVersion, DirtyPages, PageSource, SourceSnapshot, with_environment};
 
+use crate::budget::PageReadTimer;
+
 struct Layer {
     pages: DirtyPages,
     version: ContentVersion,
@@ -17,6 +19,8 @@ pub struct LayeredSource<S> {
     pub trace: Option<PageSet>,
     /// A read that would make `trace` longer fails with `LimitExceeded`.
     pub max_trace_length: u64,
+    /// Set during a bounded transaction outside the sandbox.
+    pub read_timer: Option<PageReadTimer>,
     /// The source's snapshot in the current or the last script.
     base: Option<SourceSnapshot>,
     is_base_held: bool,
@@ -29,9 +33,19 @@ pub struct LayeredSource<S> {
 
 impl<S: PageSource> LayeredSource<S> {
     pub fn new(source: S) -> Self {
-        let (trace, base, kept, pending) = Default::default();
+        let (trace, read_timer, base, kept, pending) = Default::default();
         let (max_trace_length, is_base_held) = (u64::MAX, false);
-        Self { source, trace, max_trace_length, base, is_base_held, kept, pending, commit_count: 0 }
+        Self {
+            source,
+            trace,
+            max_trace_length,
+            read_timer,
+            base,
+            is_base_held,
+            kept,
+            pending,
+            commit_count: 0,
+        }
     }
 
     /// Holds the source's snapshot until `release_snapshot`.
@@ -115,7 +129,10 @@ impl<S: PageSource> PageSource for LayeredSource<S> {
             check_limit("the traced page count", trace.len() + 1, self.max_trace_length)?;
             trace.insert(index);
         }
-        self.source.read_page(index, page)
+        match &self.read_timer {
+            Some(timer) => timer.measure_read(|| self.source.read_page(index, page)),
+            None => self.source.read_page(index, page),
+        }
     }
 
     fn begin_write(&mut self) -> Result<()> {

@@ -11,7 +11,7 @@ use libsqlite3_sys as constants;
 
 use super::{ValueRef, ffi, read_c_string};
 use crate::authorizer::{Action, Authorizer};
-use crate::budget::CpuMeter;
+use crate::budget::{CpuMeter, PageReadTimer};
 use crate::changes::{ChangeTracker, RowEvent, RowImage};
 use crate::effects::InsertSource;
 use crate::time_zone::LocalTime;
@@ -35,6 +35,8 @@ pub struct CallbackState {
     pub cpu_meter: RefCell<Option<CpuMeter>>,
     /// Set during a bounded transaction outside the sandbox.
     pub remaining_instruction_count: Cell<Option<u64>>,
+    /// Likewise. Its time does not count towards the limit of `cpu_meter`.
+    pub read_timer: RefCell<Option<PageReadTimer>>,
     /// The state of the generator behind `random()` and `randomblob()`.
     pub random_state: Cell<u64>,
     /// Whether the latest failed statement kept its earlier changes, as OR FAIL does.
@@ -49,7 +51,11 @@ pub struct CallbackState {
 impl CallbackState {
     /// Fails if a sandboxed transaction has used up its CPU time.
     pub fn check_cpu_time(&self) -> Result<()> {
-        self.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit)
+        let Some(meter) = &mut *self.cpu_meter.borrow_mut() else { return Ok(()) };
+        if let Some(timer) = &*self.read_timer.borrow() {
+            meter.extend_limit(timer.take_time());
+        }
+        meter.check_limit()
     }
 
     pub(super) fn record_error(&self, error: Error) {
