@@ -28,8 +28,11 @@ A model tester of this fix found that a conflict omitted the assignments, so a r
 (`runner/resolution_changes_reassigned_row`), and that a second reuse erased its whole range
 (`runner/second_reuse_erases_reassignments`). Both are fixed.
 
+Behind any `strict` write of its device, a write ignored all assignments. It now ignores only those up to the LSN of the last such write
+that assigns a rowid (`runner/equal_row_behind_own_strict_write`). A conflict lists the LSN of each assignment for that.
+
 **Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
 the pages of a commit that left it alone (`known/k13_equal_row_after_vacuum`). Refusing every possible reuse would refuse
 each queued UPDATE after any extension commit. Only values decide, too, where the server cannot tell whether the device
-saw the assignment: in a sequential table, and for a write queued behind its device's own `strict` write. The history
+saw the assignment: in a sequential table, and at an LSN that the device's own stale `strict` insert would have had or followed. The history
 keeps the last 128 reassignments of a table, and the first consecutive range of each commit.

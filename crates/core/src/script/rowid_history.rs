@@ -110,6 +110,11 @@ impl RowidChanges {
         }
     }
 
+    /// Returns whether [`Self::add_assignment`] has listed a rowid.
+    pub fn has_assignments(&self) -> bool {
+        self.tables.iter().any(|changes| changes.assigned.is_some())
+    }
+
     /// Drops the assignments so far, since a rollback may have restored the earlier rows.
     pub fn handle_rollback(&mut self) {
         self.tables.iter_mut().for_each(|changes| changes.assigned = None);
@@ -291,17 +296,17 @@ impl RowidHistory {
     /// Returns the rowids that commits after `base_lsn` may have reused.
     pub fn find_reused_since(&self, base_lsn: Lsn) -> ReusedRowids {
         let list_ranges = |get_ranges: fn(&TableHistory) -> &[(Lsn, Bounds)]| {
-            Vec::from_iter(self.tables.iter().flat_map(|(table, history)| {
+            self.tables.iter().flat_map(move |(table, history)| {
                 let ranges = get_ranges(history).iter().filter(move |(lsn, _)| *lsn > base_lsn);
-                ranges.map(|(_, bounds)| (*table, *bounds))
-            }))
+                ranges.map(|(lsn, bounds)| (*lsn, (*table, *bounds)))
+            })
         };
         let replaced = self.replacement_lsns.iter().filter(|(_, lsn)| **lsn > base_lsn);
         ReusedRowids {
             is_complete: base_lsn >= self.floor_lsn,
-            reuses: list_ranges(|history| &history.reuses),
+            reuses: list_ranges(|history| &history.reuses).map(|(_, range)| range).collect(),
             // LSN 0 stands for an unknown base, which may follow the assignments.
-            assignments: if base_lsn > 0 { list_ranges(|it| &it.assignments) } else { Vec::new() },
+            assignments: list_ranges(|it| &it.assignments).filter(|_| base_lsn > 0).collect(),
             replaced_tables: (self.unknown_lsn)
                 .filter(|lsn| (*lsn..self.floor_lsn).contains(&base_lsn))
                 .map(|_| replaced.map(|(table, _)| *table).collect()),
@@ -324,9 +329,9 @@ pub struct ReusedRowids {
     /// In a conflict: the stored schema cookie of the snapshot on which the write was refused.
     #[serde(with = "crate::version2::added_field")]
     pub schema_cookie: Option<u32>,
-    /// Some of the reuses that are certain.
+    /// Some of the reuses that are certain, each with the LSN of its commit.
     #[serde(with = "crate::version2::added_field")]
-    assignments: Vec<(TableHash, Bounds)>,
+    assignments: Vec<(Lsn, (TableHash, Bounds))>,
     /// The replaced tables, if only removed tables make the history incomplete. A conflict omits them.
     #[serde(with = "crate::version2::added_field")]
     replaced_tables: Option<Vec<TableHash>>,
@@ -366,14 +371,18 @@ impl ReusedRowids {
 
     /// Returns whether SQLite has assigned `rowid` to a new row of `table`.
     pub fn is_reassigned(&self, table: &str, rowid: i64) -> bool {
-        contains_rowid(&self.assignments, table, rowid)
+        self.assignments.iter().any(|(_, range)| contains_rowid(&[*range], table, rowid))
     }
 
     /// Returns the part that applies to a write with `check`.
     pub fn select_for_check(&self, check: ReuseCheck) -> Self {
         match check {
             ReuseCheck::Always => Self::default(),
-            ReuseCheck::AfterOwnAssignments => Self { assignments: Vec::new(), ..self.clone() },
+            ReuseCheck::AfterOwnAssignments(own_lsn) => {
+                let mut selected = self.clone();
+                selected.assignments.retain(|(lsn, _)| *lsn > own_lsn);
+                selected
+            }
             _ => self.clone(),
         }
     }
@@ -433,9 +442,9 @@ pub enum ReuseCheck {
     Always,
     /// Like `RefuseListed`, for a write that was recorded again on the snapshot with this LSN.
     RefuseListedSince(Lsn),
-    /// Like `SinceBase`, but only values decide. For a write that follows its device's own `strict`
-    /// writes, whose assignments it has seen.
-    AfterOwnAssignments,
+    /// Like `SinceBase`, but only values decide about the commits up to this LSN. For a write that
+    /// follows its device's own `strict` writes, whose assignments it has seen.
+    AfterOwnAssignments(Lsn),
 }
 
 #[cfg(test)]

@@ -327,7 +327,10 @@ impl ReplicaState {
         if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
             script.reuse_check = ReuseCheck::Always;
         } else if mode == WriteMode::Checked
-            && matches!(script.reuse_check, ReuseCheck::SinceBase | ReuseCheck::AfterOwnAssignments)
+            && matches!(
+                script.reuse_check,
+                ReuseCheck::SinceBase | ReuseCheck::AfterOwnAssignments(_)
+            )
         {
             script.reuse_check = ReuseCheck::RefuseListed;
         }

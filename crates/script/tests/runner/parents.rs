@@ -192,7 +192,8 @@ fn reassigned_rowid_conflicts_although_its_row_is_equal() {
         for (sql, reuse_check, expected) in [
             (REUSE_SQL, ReuseCheck::SinceBase, true),
             (&format!("{REUSE_SQL}; {RESET_SQL}"), ReuseCheck::SinceBase, true),
-            (REUSE_SQL, ReuseCheck::AfterOwnAssignments, false),
+            (REUSE_SQL, ReuseCheck::AfterOwnAssignments(u64::MAX), false),
+            (REUSE_SQL, ReuseCheck::AfterOwnAssignments(1), true),
             ("REPLACE INTO job VALUES (1, 'Baker')", ReuseCheck::SinceBase, false),
             (
                 "SAVEPOINT s; DELETE FROM job; INSERT INTO job (customer) VALUES ('x');
