@@ -10,6 +10,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::configuration::MembershipChange;
+use crate::era::get_first_term_of_era;
 use crate::inbox::{Event, Inbox};
 use crate::running::{EntryResultSender, Operation};
 use crate::shared::SharedReplica;
@@ -128,6 +129,17 @@ impl GroupHandle {
             true => Ok(status.term),
             false => Err(ProposeError::NotLeader { leader: status.leader }),
         }
+    }
+
+    /// Returns whether this node is the only voter after a force, so that an entry would be
+    /// committed on one disk. It is `false` if the seed nodes name no replica but this one.
+    pub fn awaits_second_voter(&self) -> bool {
+        let is_forced_sole_voter = {
+            let status = self.replica.status.borrow();
+            get_first_term_of_era(status.term) > 0 && status.membership.voters.len() == 1
+        };
+        is_forced_sole_voter
+            && self.replica.settings.lock().seed_nodes.iter().ne([&self.host.node_id])
     }
 
     /// Returns the current status.

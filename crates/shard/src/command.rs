@@ -126,6 +126,19 @@ pub(crate) enum Operation {
     AdoptPurgeWatermark(ObjectId),
 }
 
+impl Operation {
+    /// Returns whether the operation only grants or releases a device's access to snapshots.
+    pub fn changes_only_leases(&self) -> bool {
+        use VolumeOperation::{RegisterDevice, ReleaseLeases, TakeLease};
+        matches!(
+            self,
+            Self::RevokeDevice(..)
+                | Self::ReplayableLease(..)
+                | Self::Volume(_, TakeLease { .. } | ReleaseLeases(_) | RegisterDevice { .. })
+        )
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum VolumeOperation {
     Write(Box<Write>),

@@ -154,13 +154,19 @@ impl Shard {
             .map(move |result| result.map_err(|cause| convert_propose_error(shard_id, cause))?)
     }
 
-    /// Enqueues a client's `operation` before returning, unless the log is full.
+    /// Enqueues a client's `operation` before returning, unless the log is full or the operation
+    /// needs a second voter.
     pub(crate) fn propose_operation(
         &self,
         operation: Operation,
     ) -> impl Future<Output = Response> + use<> {
-        let term = self.get_serving_term().and_then(|term| self.check_log_size().and(Ok(term)));
-        let proposal = term.map(|term| self.propose_in_term(term, operation));
+        let proposal = self.get_serving_term().and_then(|term| {
+            self.check_log_size()?;
+            if !operation.changes_only_leases() {
+                self.check_second_voter()?;
+            }
+            Ok(self.propose_in_term(term, operation))
+        });
         async move { proposal?.await }
     }
 
@@ -177,6 +183,19 @@ impl Shard {
     /// Keeps leadership on this node for `duration`, unless it fails, stops or is drained.
     pub fn postpone_balancing(&self, duration: Duration) {
         self.group.postpone_balancing(duration);
+    }
+
+    /// Refuses a change that only the disk of a forced survivor would hold.
+    pub(crate) fn check_second_voter(&self) -> Result<()> {
+        if self.group.awaits_second_voter() {
+            bail!(
+                Unavailable,
+                "shard {} was forced, and accepts writes once a second node has joined it; start \
+                 or add one",
+                self.id
+            );
+        }
+        Ok(())
     }
 
     /// Refuses more commands while checkpoints fail and the log, which is in memory, is too large.

@@ -84,6 +84,7 @@ impl Shard {
         self.check_backlog("unflushed tail", unflushed_bytes, self.config.max_backlog_bytes)?;
         self.check_log_size()?;
         self.check_fence()?;
+        self.check_second_voter()?;
 
         let (mut commit, mut reservation, mut rowid_changes) = (None, None, Default::default());
         if let Some(change) = change {

@@ -1,5 +1,6 @@
 """Input: node1 is forced and serves alone, with some restarts. It is then restored from a backup made
-before the force, forced again, and gets a commit. Finally its disk is lost, and the cluster is rebuilt.
+before the force, forced again, and gets a commit with an empty node2. Finally both disks are lost, and
+the cluster is rebuilt.
 Object storage refuses deletes, so the backup's checkpoint remains.
 Expected: (O13) the rebuild has the last checkpointed commit. The node may ask for another force.
 Fault: both forces use the same terms, so the checkpoints of the first outrank those of the second.
@@ -23,6 +24,11 @@ def run_scenario(name: str, is_restored: bool) -> None:
         cluster.start_nodes(1)
         assert cluster.run_client("cluster", "activate", "node1", timeout=60).returncode == 0
 
+    def force_with_second_node() -> None:
+        force_node()
+        shutil.rmtree(cluster.get_disk(2))
+        cluster.start_nodes(2)
+
     def create_checkpointed_volume(volume: str) -> bool:
         def is_stored() -> bool:
             time.sleep(0.2)
@@ -41,17 +47,24 @@ def run_scenario(name: str, is_restored: bool) -> None:
         assert cluster.read_job_names(timeout=30) == ["first"]
         cluster.kill_nodes()
         cluster.start_nodes(1)
-    assert create_checkpointed_volume("first-force")
+    previous_keys = list_objects(s3_mock, "checkpoints").keys()
+    cluster.run_client("gc", "jobs")  # It stores a checkpoint, and fails to delete the others.
+    assert wait_until(lambda: list_objects(s3_mock, "checkpoints").keys() - previous_keys, 60)
     cluster.kill_nodes()
     if is_restored:
         shutil.rmtree(cluster.get_disk(1))
         backup_directory.rename(cluster.get_disk(1))
-    force_node()
-    if not create_checkpointed_volume("second-force"):
-        assert "has missed an earlier force" in cluster.read_log(1)
+    force_with_second_node()
+
+    def is_halted() -> bool:
+        return "has missed an earlier force" in cluster.read_log(1)
+
+    assert wait_until(lambda: is_halted() or cluster.is_ready(2), timeout=90)
+    if is_halted():
         cluster.kill_nodes()
-        force_node()
-        assert create_checkpointed_volume("second-force")
+        force_with_second_node()
+        assert cluster.wait_until_ready(2, timeout=90)
+    assert create_checkpointed_volume("second-force")
     cluster.kill_nodes()
     shutil.rmtree(cluster.directory / "data")
     cluster.start_nodes(flags=["--bootstrap"])
