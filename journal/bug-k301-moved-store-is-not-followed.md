@@ -1,7 +1,17 @@
-# K301: moved store is not followed
+# K301: running servers do not follow a store to its new address
 
-Status: open
+Status: fixed
 
-Found by a model developer. Running servers do not follow a store to a new address.
+Found from a model tester's lead. After three machines had moved to new addresses one at a time, `gc` failed with
+`1 of 2 copies`: the first machine reached only its own store.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Cause.** A store did not announce a new address, and a configured address always overrode the membership's.
+
+**Fix.** A store whose own address differs from that of its last start announces it. A process drops a configured address
+that does not answer, if a store has listed that member there and it has since announced another. A proxy's address is never
+listed, so it stays. A copy with only new addresses replaces all stored ones, so it cannot be led to its original (K265).
+
+**Limit.** A server that restarts with an outdated file still uses the old address, and so does each server if the store
+moves with an empty directory.
+
+**Test.** `stores/machines_move_one_at_a_time`.

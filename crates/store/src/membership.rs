@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::StoreAddress;
+
 /// The copies of each object.
 pub(crate) const COPY_COUNT: usize = 3;
 /// The durable copies at which a put is acknowledged.
@@ -51,10 +53,11 @@ impl Membership {
         has_changed
     }
 
-    /// Erases the address of each member that is not in `names`, until that store announces it again.
-    pub fn erase_other_addresses(&mut self, names: &[&str]) {
-        for (_, member) in self.0.iter_mut().filter(|(name, _)| !names.contains(&name.as_str())) {
-            member.replace_address(String::new());
+    /// Gives each member its address in `stores`. The others get none, until they announce theirs.
+    pub fn replace_addresses(&mut self, stores: &[StoreAddress]) {
+        for (name, member) in &mut self.0 {
+            let store = stores.iter().find(|store| store.name == *name);
+            member.replace_address(store.map(|store| store.address.clone()).unwrap_or_default());
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A process's view of the stores: membership, reachability and channels, refreshed by gossip.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -73,7 +73,6 @@ pub(crate) type Placement = (Arc<StoreHandle>, StoreState);
 
 pub(crate) struct Topology {
     peers: PeerClient,
-    configured_addresses: HashMap<String, String>,
     /// Only stores spread their view, so a node's configuration cannot add a member.
     is_store: bool,
     /// Whether this client reads the files of the stores on its machine.
@@ -85,10 +84,24 @@ pub(crate) struct Topology {
 }
 
 struct View {
+    /// By store name. These override the members' addresses, since they may be those of proxies.
+    configured_addresses: HashMap<String, String>,
+    /// The names that a store has listed with their configured address.
+    directly_configured_names: HashSet<String>,
     membership: Membership,
     handles: HashMap<String, Arc<StoreHandle>>,
     has_heard_from_store: bool,
     dead_timeout: Duration,
+}
+
+impl View {
+    fn record_direct_addresses(&mut self, reported: &Membership) {
+        for (name, member) in &reported.0 {
+            if self.configured_addresses.get(name) == Some(&member.address) {
+                self.directly_configured_names.insert(name.clone());
+            }
+        }
+    }
 }
 
 impl StoreHandle {
@@ -222,6 +235,8 @@ impl Topology {
         }
         stores.iter().try_for_each(|store| check_name(&store.name))?;
         let view = View {
+            configured_addresses,
+            directly_configured_names: HashSet::new(),
             membership: Membership::default(),
             handles: HashMap::new(),
             has_heard_from_store: false,
@@ -229,7 +244,6 @@ impl Topology {
         };
         let topology = Arc::new(Self {
             peers: PeerClient::new(identity),
-            configured_addresses,
             is_store: store_tuning.is_some(),
             reads_local_files: AtomicBool::new(false),
             set_identity: Arc::default(),
@@ -279,11 +293,28 @@ impl Topology {
 
     pub fn merge_membership(self: &Arc<Self>, membership: Membership) {
         let view = &mut *self.view.write();
-        if !view.membership.merge_entries(membership) {
-            return;
+        if view.membership.merge_entries(membership) {
+            self.update_handles(view);
         }
+    }
+
+    /// Drops the configured address of the unreachable store `name`, if it has moved from there.
+    fn follow_moved_store(self: &Arc<Self>, name: &str) {
+        let view = &mut *self.view.write();
+        let Some(member) = view.membership.0.get(name) else { return };
+        let is_announced = member.version > 0 && !member.address.is_empty();
+        if is_announced
+            && view.configured_addresses.get(name) != Some(&member.address)
+            && view.directly_configured_names.remove(name)
+        {
+            view.configured_addresses.remove(name);
+            self.update_handles(view);
+        }
+    }
+
+    fn update_handles(self: &Arc<Self>, view: &mut View) {
         for (name, member) in &view.membership.0 {
-            let address = self.configured_addresses.get(name).unwrap_or(&member.address);
+            let address = view.configured_addresses.get(name).unwrap_or(&member.address);
             let is_removed = member.state == StoreState::Removed;
             if let Some(handle) = view.handles.get(name)
                 && (is_removed || handle.address != *address)
@@ -396,6 +427,7 @@ impl Topology {
             )) => {
                 store.health.lock().directory_fingerprint = Some(directory_fingerprint);
                 reported_directory = directory;
+                self.view.write().record_direct_addresses(&membership);
                 self.merge_membership(membership);
                 let mut view = self.view.write();
                 view.has_heard_from_store = true;
@@ -431,7 +463,9 @@ async fn run_gossip(topology: Weak<Topology>, store: Weak<StoreHandle>) {
     while let (Some(topology), Some(store)) = (topology.upgrade(), store.upgrade()) {
         let membership =
             if topology.is_store { topology.get_membership() } else { Membership::default() };
-        let _ = topology.exchange_gossip(&store, membership).await;
+        if topology.exchange_gossip(&store, membership).await.is_err() {
+            topology.follow_moved_store(&store.name);
+        }
         if topology.reads_local_files.load(Relaxed) {
             store.refresh_local_files().await;
         }

@@ -355,23 +355,29 @@ impl Disk {
 
     /// If all `configured_stores` have other addresses than at the last start, this may be a copy of
     /// a running set. It must then not reach the members that its configuration omits.
-    pub fn read_membership(&self, configured_stores: &[StoreAddress]) -> Result<Membership> {
+    /// If `own_entry` has a new address, the result announces it.
+    pub fn read_membership(
+        &self,
+        own_entry: &StoreAddress,
+        configured_stores: &[StoreAddress],
+    ) -> Result<Membership> {
         let mut membership: Membership =
             self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default();
         let addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
         let previous: Option<Vec<String>> = self.read_optional_file(CONFIGURED_STORES_FILE)?;
-        let is_unmoved = match &previous {
-            Some(previous) => previous.iter().any(|it| addresses.contains(it)),
+        let is_previous = |address: &String| match &previous {
+            Some(previous) => previous.contains(address),
             // An earlier release kept only the membership.
             None => {
-                membership.0.is_empty()
-                    || membership.0.values().any(|it| addresses.contains(&it.address))
+                membership.0.is_empty() || membership.0.values().any(|it| it.address == *address)
             }
         };
-        if !is_unmoved {
-            membership.erase_other_addresses(&Vec::from_iter(
-                configured_stores.iter().map(|it| &*it.name),
-            ));
+        if !is_previous(&own_entry.address) {
+            if !addresses.iter().any(is_previous) {
+                membership.replace_addresses(configured_stores);
+            } else if let Some(member) = membership.0.get_mut(&own_entry.name) {
+                member.replace_address(own_entry.address.clone());
+            }
             self.write_membership(&membership)?;
         }
         let path = self.data_directory.join(CONFIGURED_STORES_FILE);

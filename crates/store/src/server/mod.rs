@@ -91,7 +91,7 @@ impl StoreServer {
             ),
             ..error
         })?;
-        let saved_membership = disk.read_membership(&config.stores)?;
+        let saved_membership = disk.read_membership(own_entry, &config.stores)?;
         let saved_set_id = disk.read_set_id()?;
         let topology =
             Topology::start(&config.stores, &identity, Some(&config.tuning), saved_set_id)?;
