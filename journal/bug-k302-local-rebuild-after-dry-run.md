@@ -1,7 +1,12 @@
-# K302: local rebuild after dry run
+# K302: a local rebuild is refused after a dry run and `cluster down`
 
-Status: open
+Status: fixed
 
-Found by a model developer. A local rebuild is refused after a dry run and `cluster down`.
+Found from a model tester's lead. `cluster rebuild --data-dir` asked to move away the directories that its own dry run had created.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Cause.** It took the data of any stopped node for that of the lost cluster.
+
+**Fix.** The bootstrap puts a file `pending-rebuild` in each node's directory, and a successful rebuild deletes it. If all nodes
+have it, they are started as they are. A directory that is moved back lacks it.
+
+**Test.** `operator/local_rebuild_follows_dry_run`.

@@ -33,6 +33,8 @@ use crate::{
 
 /// Overrides the search for the `lazypage` executable.
 const BINARY_VARIABLE: &str = "LAZYPAGE_BINARY";
+/// Marks the directory of a node that was bootstrapped for a rebuild that has not succeeded yet.
+const PENDING_REBUILD_FILE: &str = "pending-rebuild";
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster on this machine. Unless it is detached, dropping it kills its processes.
@@ -278,6 +280,9 @@ impl LocalCluster {
     /// [`Admin::rebuild_cluster`] then recovers the volumes.
     pub fn bootstrap_lost_nodes(&self) -> Result<()> {
         let _lock = self.layout.lock_cluster()?;
+        if self.list_rebuild_markers().iter().all(|path| path.exists()) {
+            return Ok(());
+        }
         for process in self.list_processes().iter().filter(|process| process.role == Role::Node) {
             ensure!(process.pid.is_none(), "{} is running; stop the cluster first", process.name);
         }
@@ -293,7 +298,19 @@ impl LocalCluster {
         let nodes: Vec<_> =
             deployment.list_machines(Role::Node).map(Machine::get_node_address).collect();
         self.edit_node_configs(|config| config.nodes = nodes.clone())?;
-        self.bootstrap_nodes()
+        self.bootstrap_nodes()?;
+        Ok(self.list_rebuild_markers().iter().try_for_each(|path| fs::write(path, []))?)
+    }
+
+    /// Makes [`Self::bootstrap_lost_nodes`] refuse the nodes' directories, which now have volumes.
+    pub fn finish_rebuild(&self) -> Result<()> {
+        let paths = self.list_rebuild_markers();
+        Ok(paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?)
+    }
+
+    fn list_rebuild_markers(&self) -> Vec<PathBuf> {
+        let names = self.list_names(Role::Node).into_iter();
+        names.map(|name| self.layout.data_directory(&name).join(PENDING_REBUILD_FILE)).collect()
     }
 
     fn bootstrap_nodes(&self) -> Result<()> {

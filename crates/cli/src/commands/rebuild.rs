@@ -45,7 +45,11 @@ pub fn run_rebuild_command(
         cluster.bootstrap_lost_nodes()?;
     }
     cluster.start_all()?;
-    rebuild_cluster(&select_local_config(global, &cluster), arguments)
+    let report = rebuild_cluster(&select_local_config(global, &cluster), arguments)?;
+    if !arguments.dry_run && report.exit_code == 0 {
+        cluster.finish_rebuild()?;
+    }
+    Ok(report)
 }
 
 fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Result<Report> {
