@@ -395,8 +395,10 @@ impl ReusedRowids {
     /// Returns a superset that is small enough for an outcome record. A resolution stops the check of
     /// this period, so the assignments are a superset too: one that is omitted would be lost.
     pub fn abbreviate(&self) -> Self {
-        let [reuses, assignments] = [&self.reuses, &self.assignments].map(|it| reduce_ranges(it));
-        Self { reuses, assignments, replaced_tables: None, ..*self }
+        let (lsns, ranges): (Vec<_>, Vec<_>) = self.assignments.iter().copied().unzip();
+        let last_lsn = lsns.into_iter().max().unwrap_or_default();
+        let assignments = reduce_ranges(&ranges).into_iter().map(|it| (last_lsn, it)).collect();
+        Self { reuses: reduce_ranges(&self.reuses), assignments, replaced_tables: None, ..*self }
     }
 }
 
