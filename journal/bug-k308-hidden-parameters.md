@@ -1,11 +1,13 @@
-# K308: hidden parameters
+# K308: inexact parameters hide a write or a search
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. In better-sqlite3, recovery can lose a deleted and reinserted WITHOUT ROWID row, and does not check a contentless FTS search.
+Found by a model tester of the clients, in better-sqlite3, whose trace truncates a text to 32 bytes and binds each number as a REAL. The conflict had no rows, so the manual's recovery lost a deleted and reinserted WITHOUT ROWID row, or committed on a changed search of a contentless FTS table. The fixer found the same loss with `ON CONFLICT REPLACE` in the table, and with two keys that share their first 32 bytes.
 
+**Cause.** Without a replay, only a REPLACE or an assignment counted as a possible write of the current values. The replay could also restore a truncated key to another row's. The fallback scan of a contentless table returns only NULLs.
 
-- Promise: P7.2, P8.1, C33. The conflict has no rows, so the manual's automatic recovery commits. It needs neither an own function nor a trace callback, unlike K70. The .mjs file beside the script needs better-sqlite3.
-- Cause: By reading: (1) with a truncated parameter, a WITHOUT ROWID table has no replayed events, and row_changes/reads.rs collect_reads scans it only for REPLACE or assignments, not for DELETE plus INSERT of equal values. (2) The fallback scan of a contentless FTS table returns only NULLs, so it misses a changed document; any number parameter selects that fallback.
+**Fix.** `hidden_writes.rs` compares the rows that SQLite counted with those that the pages show. If they differ, each statement without exact events makes its columns count as read in all rows. The scan of a virtual table includes its shadow tables.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Cost.** More reads are listed, and always if such a table is large or not resident.
+
+**Tests.** `test_inexact_parameters.py` of the extension, in better-sqlite3.

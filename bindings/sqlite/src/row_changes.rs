@@ -10,7 +10,9 @@ mod events;
 mod foreign_keys;
 mod format;
 mod groups;
+mod hidden_writes;
 mod numbers;
+mod orphans;
 mod overrides;
 mod position;
 mod queries;
@@ -34,6 +36,7 @@ use self::deltas::{add_default_values, read_unchanged_rows};
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
 use self::events::{EventsByRow, StatementRun};
+use self::hidden_writes::list_hidden_writes;
 pub use self::overrides::Overrides;
 use self::reads::Reads;
 pub use self::renumbering::Renumbering;
@@ -147,6 +150,7 @@ impl ChangedRecords {
         let mut runs = Vec::from_iter(runs);
         let (mut tables, counters) = self.list_written_tables(commit, &runs)?;
         add_replayed_events(commit, &mut runs, &tables);
+        let hidden_writes = list_hidden_writes(commit, &runs, &tables);
         let mut events =
             EventsByRow::collect_events(&runs, &Vec::from_iter(tables.iter().map(|it| &it.0)));
         events.0.retain(|name, _| schema.find_virtual_table(name).is_none());
@@ -158,7 +162,7 @@ impl ChangedRecords {
             changes.old_records.extend_from_slice(&records);
             changes.new_records.extend(records);
         }
-        let mut reads = Reads::collect_reads(commit, &runs)?;
+        let mut reads = Reads::collect_reads(commit, &runs, hidden_writes)?;
         let script = build_script(commit, &tables, &counters, (&runs, &events), &mut reads)?;
         if !reads.final_queries.is_empty() {
             let mut script = Script { based_on: reads.build_token()?, ..script.clone() };

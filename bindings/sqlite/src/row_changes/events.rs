@@ -41,6 +41,8 @@ pub struct StatementRun<'a> {
     pub events: Vec<Event>,
     /// Whether it has itself changed each row of its table that has an event, and was not rolled back.
     pub is_certain: bool,
+    /// Whether its events are from a replay that selected the rows by an inexact parameter.
+    pub has_guessed_rows: bool,
 }
 
 impl<'a> StatementRun<'a> {
@@ -56,7 +58,13 @@ impl<'a> StatementRun<'a> {
             kind: event.kind,
             has_assigned_rowid: false,
         });
-        let mut run = Self { logged, write, events: events.collect(), is_certain: false };
+        let mut run = Self {
+            logged,
+            write,
+            events: events.collect(),
+            is_certain: false,
+            has_guessed_rows: false,
+        };
         run.is_certain = log.is_complete && logged.row_count == Some(run.count_target_rows());
         run
     }

@@ -2,7 +2,7 @@
 //!
 //! The derived script runs with foreign keys off, since its rows include their actions. So it ends
 //! with one check for each key value that a child has gained or a parent has lost, and one for the
-//! foreign keys that are added later.
+//! foreign keys that are added later. `orphans.rs` checks the rows that it writes.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::diff::{Record, TreeChanges};
 use super::read_table;
-use super::table::{Table, quote_name};
+use super::table::{Column, Table, quote_name};
 
 /// One row for each column of each foreign key. Without a named column, the parent's primary key applies.
 const FOREIGN_KEYS_SQL: &str = r#"
@@ -33,14 +33,14 @@ const NEW_KEY_GUARD_SQL: &str = r#"SELECT 1 WHERE NOT EXISTS (
             NOT IN (SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?2)))"#;
 
 /// One side of a foreign key.
-struct KeyColumns {
-    table: String,
-    columns: Vec<String>,
+pub struct KeyColumns {
+    pub table: String,
+    pub columns: Vec<String>,
 }
 
 pub struct ForeignKey {
-    child: KeyColumns,
-    parent: KeyColumns,
+    pub child: KeyColumns,
+    pub parent: KeyColumns,
 }
 
 pub fn read_foreign_keys(replica: &Replica) -> Result<Vec<ForeignKey>> {
@@ -84,9 +84,15 @@ pub fn build_new_key_guard<'a>(
     }
 }
 
+/// Returns a statement that is a `Conflict` unless `condition` holds.
+pub fn build_orphan_guard(condition: &str, parameters: Vec<Value>) -> Statement {
+    let query = Statement::new(format!("SELECT 1 WHERE {condition}"));
+    Statement { parameters, bind: vec!["has_no_orphan".into()], ..query }
+}
+
 impl KeyColumns {
     /// Returns a query of `results` for the rows whose key equals the parameters.
-    fn format_query(&self, results: &str) -> String {
+    pub fn format_query(&self, results: &str) -> String {
         let terms =
             (1..).zip(&self.columns).map(|(n, name)| format!("{} = ?{n}", quote_name(name)));
         let condition = terms.collect::<Vec<_>>().join(" AND ");
@@ -97,6 +103,16 @@ impl KeyColumns {
         format!("EXISTS ({})", self.format_query("1"))
     }
 
+    /// Returns these columns, or `None` if they belong to another table than `table`.
+    pub fn find_columns<'a>(&self, table: &'a Table) -> Result<Option<Vec<&'a Column>>> {
+        let find_column = |name: &String| {
+            let column = table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            column.ok_or_else(|| error!(SqlError, "the foreign key column {name:?} is generated"))
+        };
+        let is_same_table = table.name.eq_ignore_ascii_case(&self.table);
+        is_same_table.then(|| self.columns.iter().map(find_column).collect()).transpose()
+    }
+
     /// Returns the values of these columns that occur more often in `records` than in `others`.
     fn list_surplus_values(
         &self,
@@ -104,14 +120,7 @@ impl KeyColumns {
         records: &[Record],
         others: &[Record],
     ) -> Result<Vec<Vec<Value>>> {
-        if !table.name.eq_ignore_ascii_case(&self.table) {
-            return Ok(Vec::new());
-        }
-        let find_column = |name: &String| {
-            let column = table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name));
-            column.ok_or_else(|| error!(SqlError, "the foreign key column {name:?} is generated"))
-        };
-        let columns = self.columns.iter().map(find_column).collect::<Result<Vec<_>>>()?;
+        let Some(columns) = self.find_columns(table)? else { return Ok(Vec::new()) };
         let mut counts = BTreeMap::new();
         for (records, increment) in [(records, 1), (others, -1)] {
             for record in records {
@@ -186,10 +195,8 @@ impl ForeignKey {
         let gained_values = self.child.list_surplus_values(table, new_records, old_records)?;
         let lost_values = self.parent.list_surplus_values(table, old_records, new_records)?;
         let (parent, child) = (self.parent.format_search(), self.child.format_search());
-        let sql = format!("SELECT 1 WHERE {parent} OR NOT {child}");
-        let bind = vec!["has_no_orphan".to_owned()];
-        let build_guard =
-            |parameters| Statement { parameters, bind: bind.clone(), ..Statement::new(&sql) };
+        let condition = format!("{parent} OR NOT {child}");
+        let build_guard = |parameters| build_orphan_guard(&condition, parameters);
         Ok(gained_values.into_iter().chain(lost_values).map(build_guard).collect())
     }
 }

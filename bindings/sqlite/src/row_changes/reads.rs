@@ -118,9 +118,13 @@ pub struct Reads<'a> {
 }
 
 impl<'a> Reads<'a> {
-    pub fn collect_reads(commit: &'a Commit<'a>, runs: &[StatementRun]) -> Result<Self> {
-        let (write_ranges, base_queries, final_queries, scanned_columns, row_columns) =
-            Default::default();
+    /// `scanned_columns` are compared in all rows of their tables, besides the reads of `runs`.
+    pub fn collect_reads(
+        commit: &'a Commit<'a>,
+        runs: &[StatementRun],
+        scanned_columns: BTreeMap<&'a str, Names>,
+    ) -> Result<Self> {
+        let (write_ranges, base_queries, final_queries, row_columns) = Default::default();
         let mut reads = Self {
             commit,
             write_ranges,
@@ -166,11 +170,6 @@ impl<'a> Reads<'a> {
                     let names = reads.row_columns.entry(name).or_default();
                     names.add_name(if column.is_empty() { "*" } else { column });
                 }
-            }
-            // It may have assigned the current value to any row.
-            if run.lacks_events() && (write.is_replace || !write.assignments.is_empty()) {
-                let names = Names::from_sql(if write.is_replace { "*" } else { &text.sql });
-                name.inspect(|it| reads.scanned_columns.entry(it).or_default().add_names(&names));
             }
         }
         commit.log.script_queries.iter().for_each(|sql| reads.scan_named_tables(sql));
@@ -231,6 +230,10 @@ impl<'a> Reads<'a> {
         let (names, table_names) = self.commit.schema.resolve_names(sql);
         for name in table_names {
             self.scanned_columns.entry(name).or_default().add_names(&names);
+            // The rows of a full-text table lack their rowids, and need not show what is indexed.
+            for shadow_name in self.commit.schema.iterate_shadow_tables(name) {
+                self.scanned_columns.entry(shadow_name).or_default().add_name("*");
+            }
         }
         self.compares_all_metadata |= reads_metadata(&names);
     }

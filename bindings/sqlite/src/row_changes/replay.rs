@@ -63,6 +63,30 @@ fn convert_change(change: &RowChange, tables: &[(Table, TreeChanges)]) -> Option
     Some(Event { table, key, key_record, kind, has_assigned_rowid: false })
 }
 
+/// Returns whether a parameter that is not known exactly decides which rows `run` writes. A truncated
+/// one can be restored to another stored value with the same prefix.
+fn has_inexact_selection(run: &StatementRun, tables: &[(Table, TreeChanges)]) -> bool {
+    let Some(write) = run.write else { return false };
+    let list_key_values = || {
+        let (table, _) = tables.iter().find(|(table, _)| run.has_target(&table.name))?;
+        let key = table.columns.iter().enumerate().filter(|(_, it)| it.is_in_primary_key);
+        let positions = key.filter_map(|(index, it)| write.find_position(index, &it.name));
+        let rows = write.list_value_rows().filter(|_| write.upsert_clauses.is_empty())?;
+        let values = positions.flat_map(|it| rows.iter().filter_map(move |row| row.get(it)));
+        Some(Vec::from_iter(values.copied()))
+    };
+    let mut clauses = list_key_values().unwrap_or(vec![write.source, write.upsert_clauses]);
+    clauses.extend([write.with_clause, write.joined_tables, write.condition, write.limit_clause]);
+    // better-sqlite3 binds an integer as a REAL, of which the trace has 15 digits.
+    let get_value = |parameter: &Parameter| match parameter {
+        Parameter::Rounded(real) if real.fract() == 0.0 && real.abs() < 1e15 => {
+            Some(Value::Real(*real))
+        }
+        _ => parameter.get_exact_value(),
+    };
+    clauses.iter().any(|sql| run.logged.text.bind_parameters(sql, get_value).is_none())
+}
+
 /// Replaces or completes the events of `run` from `changes`, its recording, if that has as many rows.
 fn apply_changes(
     commit: &Commit,
@@ -83,6 +107,7 @@ fn apply_changes(
     if run.lacks_events() {
         run.events = changes.clone().filter_map(|change| convert_change(change, tables)).collect();
         run.is_certain = commit.log.is_complete && run.count_target_rows() <= row_count;
+        run.has_guessed_rows = has_inexact_selection(run, tables);
     }
     let rows = changes.filter_map(|it| Some((&*it.table, RowKey::Rowid(it.assigned_rowid?.rowid))));
     let assigned_rows = BTreeSet::from_iter(rows);

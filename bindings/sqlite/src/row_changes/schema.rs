@@ -79,6 +79,12 @@ impl Schema {
         (!is_builtin || has_keyword(suffix, &SHADOW_SUFFIXES)).then_some(name)
     }
 
+    /// Iterates over the tables in which the virtual table `name` may keep its data.
+    pub fn iterate_shadow_tables(&self, name: &str) -> impl Iterator<Item = &str> {
+        (self.table_names.iter().map(String::as_str))
+            .filter(move |table| self.find_virtual_table(table).is_some_and(|it| it == name))
+    }
+
     fn is_internal_table(&self, name: &str) -> bool {
         name.starts_with("sqlite_") || self.find_virtual_table(name).is_some()
     }

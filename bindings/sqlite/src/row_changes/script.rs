@@ -12,6 +12,7 @@ use super::events::{EventsByRow, RowEvents, StatementRun};
 use super::foreign_keys::{build_new_key_guard, read_foreign_keys};
 use super::groups::assign_roles;
 use super::numbers::add_named_integers;
+use super::orphans::WrittenRows;
 use super::position::Position;
 use super::reads::Reads;
 use super::rowids::{build_counter_guard, find_assigned_rowids};
@@ -143,6 +144,7 @@ pub fn build_script(
     let roles = if has_roles { assign_roles(commit.schema, runs) } else { BTreeMap::new() };
 
     let (mut statements, mut guards) = (RowStatements::default(), Vec::new());
+    let mut leading_queries = Vec::new();
     for (((table, changes), deltas), assumed) in tables.iter().zip(&all_deltas).zip(&assumed_events)
     {
         let add_role = |mut statement: Statement, record: &Record| {
@@ -152,9 +154,11 @@ pub fn build_script(
             statement
         };
         let read_names = reads.row_columns.get(&*table.name);
+        let mut written_rows = WrittenRows { table, deltas, assigned_names: Vec::new() };
         for row in &deltas.updated {
             let row_events = row.events.or(assumed.as_ref());
             let assignments = table.list_assignments(row.old, row.new, row_events);
+            written_rows.assigned_names.push(assignments.iter().map(|it| it.0).collect());
             let is_unknown = assignments.is_empty()
                 || row.events.is_some_and(|it| it.may_be_replaced)
                 || (row.events.is_none() && has_hidden_change);
@@ -185,6 +189,8 @@ pub fn build_script(
         }
         for foreign_key in &foreign_keys {
             guards.extend(foreign_key.build_guards(table, changes)?);
+            guards.extend(written_rows.build_child_guards(replica, foreign_key)?);
+            guards.extend(written_rows.build_parent_guards(foreign_key, &mut leading_queries)?);
             guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
         }
     }
@@ -193,8 +199,11 @@ pub fn build_script(
     let settings =
         (commit.settings.with(Setting::ForeignKeys, false)).with(Setting::Triggers, !has_trigger);
     let RowStatements { deletes, updates, inserts } = statements;
-    let mut statements: Vec<_> =
-        [deletes, updates, inserts, guards].into_iter().flatten().chain(trigger_guard).collect();
+    let mut statements: Vec<_> = [leading_queries, deletes, updates, inserts, guards]
+        .into_iter()
+        .flatten()
+        .chain(trigger_guard)
+        .collect();
     if statements.is_empty() {
         statements.push(Statement::new("SELECT 1"));
     }

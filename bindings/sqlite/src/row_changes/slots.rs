@@ -1,5 +1,6 @@
 //! Finds the table and column that each parameter of a derived statement stands for.
 
+use super::orphans::KEY_LIST_NAME;
 use crate::words::split_words;
 
 /// One use of a parameter.
@@ -11,10 +12,28 @@ pub struct Slot {
     pub is_stored: bool,
 }
 
+/// Parses a statement of `orphans.rs`. Returns `None` if `words` are those of another statement.
+fn list_key_list_slots(words: &[(String, bool)]) -> Option<Vec<Slot>> {
+    let find_keyword = |keyword| words.iter().position(|it| !it.1 && it.0 == keyword);
+    let header = words.get(find_keyword(KEY_LIST_NAME)?..find_keyword("VALUES")?)?;
+    let (table, _) = words.get(find_keyword("JOIN")? + 1)?;
+    let parameter_count = words.iter().filter(|it| !it.1 && it.0 == "?").count();
+    let columns = header.iter().filter(|it| it.1).cycle().take(parameter_count);
+    Some(Vec::from_iter(columns.enumerate().map(|(parameter_index, (column, _))| Slot {
+        table: table.clone(),
+        column: column.clone(),
+        parameter_index,
+        is_stored: false,
+    })))
+}
+
 /// Parses the statements of `table.rs` and `foreign_keys.rs`, and those that a resolution puts in
 /// their place. A parameter is either compared with or assigned to a column, or is in VALUES.
 pub fn list_slots(sql: &str) -> Vec<Slot> {
     let words = split_words(sql);
+    if let Some(slots) = list_key_list_slots(&words) {
+        return slots;
+    }
     let get_keyword = |index: usize| words.get(index).filter(|it| !it.1).map_or("", |it| &it.0);
     let (mut slots, mut table, mut inserted_columns) = (Vec::new(), "", Vec::new());
     let (mut clause, mut depth, mut value_index, mut parameter_count) = ("", 0, 0, 0);

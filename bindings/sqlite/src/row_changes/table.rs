@@ -132,6 +132,19 @@ impl Table {
         (record.rowid, primary_key.map(format_value).collect())
     }
 
+    /// Returns the name, the collation and the value of each column that identifies the row `record`.
+    pub fn list_key_terms(&self, record: &Record) -> Vec<((&str, &str), Value)> {
+        let key = self.get_primary_key(record);
+        match self.rowid_name {
+            Some(name) if key.is_empty() || key.iter().any(|(_, value)| *value == Value::Null) => {
+                vec![((name, "BINARY"), record.rowid.into())]
+            }
+            _ => Vec::from_iter(key.into_iter().map(|(column, value)| {
+                ((&*column.name, column.key_collation.as_deref().unwrap_or("BINARY")), value)
+            })),
+        }
+    }
+
     /// Selects the row `old`. A hidden rowid may belong to another row by the time of a retry, so a
     /// row without a primary key is selected by all its values too.
     fn build_condition(&self, old: &Record, parameters: &mut Parameters) -> String {

@@ -1,0 +1,86 @@
+//! Finds the statements that may have written a row without changing its values, where no event
+//! reliably names that row. The derived script omits such a write, so its columns count as read.
+
+use std::collections::BTreeMap;
+
+use super::events::StatementRun;
+use super::triggers::split_trigger;
+use super::{Commit, WrittenTable};
+use crate::words::Names;
+use crate::write_statement::{Verb, WriteStatement};
+
+/// Returns whether a constraint of the table `name` may have ON CONFLICT REPLACE.
+fn may_replace_rows(commit: &Commit, name: &str) -> bool {
+    let sql = "SELECT 1 FROM sqlite_schema WHERE name = ? AND instr(upper(sql), 'REPLACE')";
+    !commit.replica.query(sql, &[name.into()]).is_ok_and(|result| result.rows.rows.is_empty())
+}
+
+/// Returns whether the pages show one changed row for each row that `runs` have inserted or updated
+/// in `table`.
+fn are_all_writes_visible(
+    commit: &Commit,
+    runs: &[&StatementRun],
+    (table, changes): &WrittenTable,
+) -> bool {
+    let mut statements = commit.schema.triggers.iter().flat_map(|(_, sql)| split_trigger(sql).1);
+    let has_target = |write: WriteStatement| write.table.eq_ignore_ascii_case(&table.name);
+    if statements.any(|sql| WriteStatement::parse(&sql).is_some_and(has_target)) {
+        return false;
+    }
+    let row_count = runs.iter().map(|run| run.logged.row_count).sum();
+    let row_count = match (row_count, runs) {
+        (Some(count), _) => count,
+        // A statement outside BEGIN commits before SQLite counts its rows.
+        (None, [run @ StatementRun { write: Some(write), .. }]) => {
+            let only_adds_rows = !write.is_replace && write.assignments.is_empty();
+            let is_only_write =
+                commit.log.statements.iter().filter(|it| it.is_outer_write).count() == 1;
+            if only_adds_rows && is_only_write && !may_replace_rows(commit, &table.name) {
+                return true;
+            }
+            match write.list_value_rows() {
+                Some(rows) => rows.len(),
+                None if run.lacks_events() => return false,
+                None => run.count_target_rows(),
+            }
+        }
+        _ => return false,
+    };
+    let old_values = BTreeMap::from_iter(
+        changes.old_records.iter().map(|it| (table.format_key(it), &it.values)),
+    );
+    let changed_records = (changes.new_records.iter())
+        .filter(|new| old_values.get(&table.format_key(new)) != Some(&&new.values));
+    changed_records.count() == row_count
+}
+
+/// Returns the name of each table that may have such a write, with the columns of that write.
+pub fn list_hidden_writes<'a>(
+    commit: &Commit<'a>,
+    runs: &[StatementRun],
+    tables: &[WrittenTable],
+) -> BTreeMap<&'a str, Names> {
+    let mut columns = BTreeMap::<_, Names>::new();
+    for table in tables {
+        let Some(name) = commit.schema.find_table(&table.0.name) else { continue };
+        let stores_rows = |run: &&StatementRun| {
+            run.has_target(name) && run.write.is_some_and(|write| write.verb != Verb::Delete)
+        };
+        let (runs, mut are_visible) = (Vec::from_iter(runs.iter().filter(stores_rows)), None);
+        for run in runs.iter().filter(|run| run.lacks_events() || run.has_guessed_rows) {
+            let Some(write) = run.write else { continue };
+            // The pages do not show which columns of a changed row it has assigned.
+            let has_unknown_cells =
+                run.lacks_events() && (write.is_replace || !write.assignments.is_empty());
+            let has_hidden_row =
+                !*are_visible.get_or_insert_with(|| are_all_writes_visible(commit, &runs, table));
+            if has_unknown_cells || has_hidden_row {
+                let is_whole_row =
+                    write.is_replace || (write.verb == Verb::Insert && has_hidden_row);
+                let sql = if is_whole_row { "*" } else { &run.logged.text.sql };
+                columns.entry(name).or_default().add_sql(sql);
+            }
+        }
+    }
+    columns
+}
