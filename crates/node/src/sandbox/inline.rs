@@ -103,6 +103,11 @@ impl InlineRunner {
         (self.connection, self.repeated_pages) = Default::default();
     }
 
+    /// Counts the pages that the last run read before its miss, which its repetition reads again.
+    pub fn count_repeated_reads(&self) -> usize {
+        self.repeated_indexes.len()
+    }
+
     /// Returns the pages of the view that the last run read before its miss, and that are not held.
     pub fn take_repeated_pages(&mut self) -> PageList {
         let (pages, mut repeated) = (self.pages.0.lock(), std::mem::take(&mut self.repeated_pages));

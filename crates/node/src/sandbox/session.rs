@@ -19,6 +19,9 @@ use crate::{context::Context, memory::Portion};
 
 /// Each miss repeats an inline run, so a script with more misses goes to a worker.
 const MAX_MISS_COUNT: usize = 128;
+/// After this many repeated page reads, the remaining scripts of a session go to a worker. The node
+/// serves those reads on its own thread, which the inline time does not include.
+const MAX_REPEATED_READ_COUNT: usize = MAX_MISS_COUNT * MAX_MISS_COUNT;
 /// After this much inline time, the remaining scripts of a session go to a worker.
 const MAX_INLINE_TIME: Duration = Duration::from_millis(50);
 /// After this much inline time, other tasks get the thread.
@@ -37,6 +40,7 @@ pub struct SqlSession<'a> {
     /// Pages that are likely to be read. They are all fetched at the first miss.
     pub predicted_indexes: Vec<PageIndex>,
     inline_time: Duration,
+    repeated_read_count: usize,
     kept_count: u64,
     memory: Portion<'a>,
 }
@@ -50,6 +54,7 @@ impl<'a> SqlSession<'a> {
             worker: None,
             predicted_indexes: Vec::new(),
             inline_time: Duration::ZERO,
+            repeated_read_count: 0,
             kept_count: 0,
             memory: context.memory.create_portion(),
         }
@@ -112,7 +117,9 @@ impl<'a> SqlSession<'a> {
         }
         let initial_time = self.inline_time;
         for _ in 0..MAX_MISS_COUNT {
-            if self.inline_time > MAX_INLINE_TIME {
+            if self.inline_time > MAX_INLINE_TIME
+                || self.repeated_read_count > MAX_REPEATED_READ_COUNT
+            {
                 break;
             }
             yield_if_overdue().await;
@@ -120,7 +127,10 @@ impl<'a> SqlSession<'a> {
             let duration = self.runner.cpu_time;
             self.inline_time += duration;
             match result {
-                Err(Interruption::PageMiss(index)) => self.fetch_page(index).await?,
+                Err(Interruption::PageMiss(index)) => {
+                    self.repeated_read_count += self.runner.count_repeated_reads();
+                    self.fetch_page(index).await?;
+                }
                 Err(Interruption::LimitReached) => break,
                 result => {
                     if duration > TIME_SLICE {
