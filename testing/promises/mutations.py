@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from checker import VolumeChecker, build_lsn_bound, check_history, is_undecided
+from checker import VolumeChecker, build_lsn_bound, check_history
 from common import ACCOUNT_COUNT, HEAD_QUERY, SCAN_QUERY, TOTAL_QUERY, Event, encode_rows
 
 
@@ -135,26 +135,12 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     ]
     yield "WrongConflict", unseen_events
     yield "UnseenOverwrite", unseen_events
-    queued = find_event(
-        "refusal",
-        lambda event: (
-            event["operation"] in checker.invocations
-            and event["operation"] not in lsns
-            and checker.invocations[event["operation"]]["workload"] != "append"
-            and checker.invocations[event["operation"]]["mode"] != "extension"
-            and is_single_attempt(event)
-            and any(map(is_undecided, checker.results[event["operation"]]))
-        ),
-    )
-    yield (
-        "DroppedWrite",
-        [
-            event
-            for event in events
-            if event["type"] not in ("refusal", "outcome")
-            or event["operation"] != queued["operation"]
-        ],
-    )
+    # A recorded write may also have been cancelled or reported, which would explain its absence.
+    dropped_id = "dropped"
+    queued = {
+        key: commit[key] for key in ("type", "volume", "replica", "process", "start", "time")
+    } | {"operation": dropped_id, "status": "queued", "rows": "[]"}
+    yield "DroppedWrite", [*events, applied | {"operation_id": dropped_id}, queued]
 
 
 def run_self_test(events: list[Event]) -> dict[str, bool]:
