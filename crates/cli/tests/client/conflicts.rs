@@ -296,6 +296,27 @@ fn row_whose_rowid_was_reused_is_shown_as_deleted() {
 }
 
 #[test]
+fn deleted_row_hides_no_side_effect_on_the_row_that_reuses_its_rowid() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+        CREATE TRIGGER update_job INSTEAD OF UPDATE ON job_view
+        BEGIN UPDATE job SET hours = NEW.hours WHERE id = OLD.id; END;"
+    );
+    let edits = ["UPDATE job_view SET hours = 10 WHERE id = 1", "DELETE FROM job WHERE id = 1"];
+    let rival_sql = "DELETE FROM job WHERE id = 1; INSERT INTO job VALUES (1, 'open', 7, 'other')";
+    let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &edits, rival_sql);
+    let conflict = get_only_conflict(&device);
+    let [deleted_row, new_row] = &conflict.rows[..] else { panic!("{conflict:?}") };
+    assert!(deleted_row.is_deleted_by_them && !new_row.is_deleted_by_them);
+    let [base, mine, theirs] = [0, 10, 7].map(Value::from);
+    assert_eq!(new_row.columns, [ColumnConflict { name: "hours".into(), base, mine, theirs }]);
+    let error = device.resolve_conflict(&conflict.token, &Resolution::KeepTheirs).unwrap_err();
+    assert!(error.message.contains("overwrites a kept value"), "{error}");
+    resolve_and_sync(&device, &Resolution::KeepMine);
+    assert_eq!(volume.read_verified(JOB_SQL), "open,10,other".into());
+}
+
+#[test]
 fn retry_in_a_recreated_volume_compares_whole_rows() {
     let volume = Volume::create(SCHEMA_SQL);
     let device = volume.create_device().download_all();

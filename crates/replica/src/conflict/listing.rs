@@ -184,6 +184,13 @@ impl Groups {
     }
 }
 
+/// Returns whether `row` is a side effect on the row that has reused the key of `predecessor`.
+fn is_successor(row: &RowConflict, predecessor: &RowConflict) -> bool {
+    row.cause == RowCause::SideEffect
+        && predecessor.cause == RowCause::Assigned
+        && predecessor.is_deleted_by_them
+}
+
 /// Merges the rows of successive writes. A cell keeps its first base and its last value.
 #[derive(Default)]
 struct MergedRows(BTreeMap<Vec<u8>, (usize, Vec<RowConflict>)>);
@@ -195,6 +202,9 @@ impl MergedRows {
         let (_, listed_rows) = self.0.entry(row.encode_identity()).or_insert((order, Vec::new()));
         let had_columns = !row.columns.is_empty();
         for listed in listed_rows.iter_mut() {
+            if is_successor(listed, &row) || is_successor(&row, listed) {
+                continue;
+            }
             if listed.cause > row.cause {
                 // The value moves to the row of the stronger cause.
                 listed.columns.retain(|earlier| {
