@@ -246,6 +246,28 @@ fn untrusted_schema_can_use_full_text_search() {
 }
 
 #[test]
+fn untrusted_schema_can_read_virtual_tables_that_change_nothing() {
+    for (query, expected) in [
+        ("SELECT term FROM word", "'a'"),
+        ("SELECT DISTINCT term FROM old_word", "'b'"),
+        ("SELECT token FROM tokenizer WHERE input = 'c'", "'c'"),
+        ("SELECT name FROM PRAGMA_table_info('log')", "'value'"),
+    ] {
+        let mut server = Volume::create_server(&format!(
+            "CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('a');
+            CREATE VIRTUAL TABLE word USING fts5vocab(search, row);
+            CREATE VIRTUAL TABLE old_search USING fts4(body); INSERT INTO old_search VALUES ('b');
+            CREATE VIRTUAL TABLE old_word USING fts4aux(old_search);
+            CREATE VIRTUAL TABLE tokenizer USING fts3tokenize(simple);
+            CREATE TABLE log (value); CREATE TABLE event (id); CREATE VIEW result AS {query};
+            CREATE TRIGGER on_event AFTER INSERT ON event BEGIN INSERT INTO log {query}; END"
+        ));
+        assert_eq!(server.query("SELECT * FROM result"), expected);
+        assert_eq!(server.query("INSERT INTO event VALUES (1); SELECT * FROM log"), expected);
+    }
+}
+
+#[test]
 fn auto_vacuum_pragma_applies_to_a_vacuum_of_the_same_call_only() {
     let mut volume = Volume::create(SCHEMA);
     volume.query("PRAGMA auto_vacuum = INCREMENTAL");
