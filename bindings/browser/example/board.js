@@ -9,10 +9,11 @@ const STATUSES = ["scheduled", "en route", "on site", "done", "cancelled"];
 const LIST_JOBS = "SELECT id, note, status FROM job WHERE technician_id = ? ORDER BY id";
 /** A browser has six connections to an HTTP/1.1 server, so every request needs a timeout. */
 const CONFIG_TIMEOUT_MS = 10_000;
-const CONFIG_RETRY_DELAY_MS = 2000;
+const RETRY_DELAY_MS = 2000;
 
 const getTechnicianId = () => Number(localStorage.technician ?? 7);
 const isSwitchedOffline = () => localStorage.offline === "true";
+const waitBeforeRetry = () => new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
 
 /** An application fetches its user's token from its own server. */
 async function fetchConfig() {
@@ -29,7 +30,21 @@ async function waitForConfig() {
     const config = await fetchConfig().catch(() => null);
     showText("connection", !config && "The server cannot be reached. Trying again…");
     if (config) return config;
-    await new Promise((resolve) => setTimeout(resolve, CONFIG_RETRY_DELAY_MS));
+    await waitBeforeRetry();
+  }
+}
+
+/**
+ * The service worker serves the page's files from its cache, and refreshes them for the next load.
+ * A browser does not repeat an installation in which one request has failed.
+ */
+async function installServiceWorker() {
+  for (;;) {
+    const registration = await navigator.serviceWorker.register("../service-worker.js").catch(() => null);
+    const worker = registration?.active ?? registration?.waiting ?? registration?.installing;
+    if (worker?.state === "installing") await new Promise((resolve) => (worker.onstatechange = resolve));
+    if (worker && worker.state !== "redundant") return navigator.serviceWorker.controller?.postMessage("refresh");
+    await waitBeforeRetry();
   }
 }
 
@@ -45,8 +60,7 @@ const replica = await openReplica({
   allowEvictableOutbox: true,
 });
 fetchConfig().then(({ token }) => replica.setToken(token), () => {});
-// The service worker serves the page's files from its cache, and refreshes them for the next load.
-navigator.serviceWorker.register("../service-worker.js").then(() => navigator.serviceWorker.controller?.postMessage("refresh"), () => {});
+installServiceWorker();
 
 // Editing
 
@@ -178,6 +192,8 @@ function updateJobRow(row, { fields, mark }) {
     const { name, value, readToken } = findUnsavedEdit(field) ?? field;
     const control = row.querySelector(`[name=${name}]`);
     const state = controlStates.get(control);
+    // The user may type on before the render that follows a save.
+    if (value === state.value) state.readToken = readToken;
     if (state.isEdited) continue;
     if (control.options && ![...control.options].some((option) => option.value === value)) control.add(new Option(value, value));
     if (control.value !== value) control.value = value;
@@ -188,14 +204,16 @@ function updateJobRow(row, { fields, mark }) {
   markElement.textContent = markElement.dataset.state = mark;
 }
 
-async function readJob(id, outbox) {
+/** `unsavedEdits` are from before `outbox` was listed, so an edit that is being queued is in one of them. */
+async function readJob(id, unsavedEdits, outbox) {
   const readField = async ([name, { read }]) => {
     const { rows, readToken } = await replica.query(read, [id]);
     return { id, name, value: String(rows[0]?.[0] ?? ""), readToken };
   };
   const writes = outbox.filter((write) => write.changedRows.some(({ table, key }) => table === "job" && key.id === id));
-  const hasConflict = writes.some((write) => write.state !== "queued") || listUnsavedEdits().some((edit) => edit.id === id && edit.error);
-  const mark = hasConflict ? "conflict" : writes.length > 0 ? "queued" : "";
+  const ownEdits = unsavedEdits.filter((edit) => edit.id === id);
+  const hasConflict = writes.some((write) => write.state !== "queued") || ownEdits.some((edit) => edit.error);
+  const mark = hasConflict ? "conflict" : ownEdits.length > 0 ? "saving" : writes.length > 0 ? "queued" : "";
   return { key: id, fields: await Promise.all(Object.entries(FIELDS).map(readField)), mark };
 }
 
@@ -205,6 +223,7 @@ let renderCount = 0;
 
 async function renderPage() {
   const renderIndex = ++renderCount;
+  const unsavedEdits = listUnsavedEdits();
   const outbox = await replica.listOutbox();
   /** Shows the result of `read`, unless a later render has begun. A sync that brings missing pages renders again. */
   const renderPart = async (read, show, showMissing) => {
@@ -216,7 +235,7 @@ async function renderPage() {
       if (renderIndex === renderCount) showMissing();
     }
   };
-  const readJobs = async () => Promise.all((await replica.query(LIST_JOBS, [getTechnicianId()])).rows.map(([id]) => readJob(id, outbox)));
+  const readJobs = async () => Promise.all((await replica.query(LIST_JOBS, [getTechnicianId()])).rows.map(([id]) => readJob(id, unsavedEdits, outbox)));
   const showJobs = (jobs, placeholder = "This technician has no jobs.") => {
     for (const row of getElement("jobs").children) if (!jobs.some(({ key }) => String(key) === row.dataset.key)) saveControls(row);
     updateList(getElement("jobs"), jobs, createJobRow, updateJobRow);

@@ -1,5 +1,6 @@
 // The job board keeps the user's text and its own files through conflicts, reloads and faulty proxies.
 
+import assert from "node:assert/strict";
 import test from "node:test";
 import { Board } from "./board-support.js";
 import { Browser, runSql, waitUntil } from "./support.js";
@@ -126,4 +127,41 @@ test("the first visit waits for config.json", OPTIONS, async (context) => {
   await board.waitForText("#connection", "Trying again");
   browser.setNetwork("working");
   await board.waitForValue("status", 7, "scheduled");
+});
+
+for (const [name, path] of [["its script", "/service-worker.js"], ["a cached file", "/example/"]]) {
+  test(`the service worker is installed after a failed request for ${name}`, OPTIONS, async (context) => {
+    const browser = await Browser.start(context);
+    browser.setNetwork("failing", new RegExp(`^${path}$`));
+    const failure = new Promise((resolve) => browser.server.on("request", ({ url }) => url === path && resolve()));
+    const page = await browser.context.newPage();
+    await page.goto(`${browser.origin}/example/index.html`);
+    await failure;
+    browser.serveNewRequests();
+    await waitUntil(() => page.evaluate(async () => Boolean((await navigator.serviceWorker.getRegistration())?.active)));
+  });
+}
+
+/** Runs in the page. Holds back each call of `queue` until `releaseWrites()`. */
+function holdWrites() {
+  const { postMessage } = BroadcastChannel.prototype;
+  const released = new Promise((resolve) => (globalThis.releaseWrites = resolve));
+  BroadcastChannel.prototype.postMessage = function (message) {
+    if (message.kind === "queue") released.then(() => postMessage.call(this, message));
+    else postMessage.call(this, message);
+  };
+}
+
+test("an edit that is not queued yet has a mark, and the next one does not conflict with it", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-saving", holdWrites);
+  await saveNote(board, "one");
+  await board.page.keyboard.type(" two");
+  board.dispatch("status = 'on site'", 7);
+  await board.waitForValue("status", 7, "on site");
+  await board.waitForMark(7, "saving");
+  await board.page.evaluate(() => globalThis.releaseWrites());
+  await board.waitForMark(7, "");
+  assert.deepEqual(board.readCommitted("note", 7), ["one"]);
+  await board.page.keyboard.press("Enter");
+  await waitForCommit(board, "note", "one two");
 });

@@ -6,12 +6,13 @@ import { Browser, createVolume, runSql, waitUntil } from "./support.js";
 const JOBS = readFileSync(new URL("../../conformance/jobs.sql", import.meta.url), "utf8");
 
 export class Board {
-  /** Opens the board on a new volume, and waits until it can load offline. */
-  static async open(context, volume) {
+  /** Opens the board on a new volume, and waits until it can load offline. `initScript` runs before the page's scripts. */
+  static async open(context, volume, initScript = undefined) {
     createVolume(volume, `\n${JOBS}`);
     const browser = await Browser.start(context, volume);
     const page = await browser.context.newPage();
     const board = Object.assign(new Board(), { browser, page, volume });
+    if (initScript) await page.addInitScript(initScript);
     await page.goto(browser.origin);
     await board.waitForValue("status", 7, "scheduled");
     await page.evaluate(() => navigator.serviceWorker.ready);

@@ -114,6 +114,8 @@ test("conflicts are marked and described, fit a phone, and a double click resolv
 
   await cards.last().getByText("Keep mine").click();
   await board.waitForMark(5007, "");
+  // The cards render apart from the marks.
+  await waitUntil(async () => (await cards.count()) === 1);
   await cards.getByText("Keep theirs").click();
   await board.waitForMark(2507, "");
   assert.deepEqual(board.readCommitted("status", 7, 2507, 7507), ["done", "cancelled", "done"]);
