@@ -31,6 +31,8 @@ function encodeHex(bytes) {
   return new TextDecoder().decode(digits);
 }
 
+const JSON_TYPES = ["Object", "Array", "String", "Number", "Boolean", "Null", "Undefined"];
+
 export function encodeJson(root) {
   return JSON.stringify(root, function encodeValue(key, value) {
     const original = this[key];
@@ -43,6 +45,11 @@ export function encodeJson(root) {
     // JSON would silently turn these into NULL or a string.
     if (Number.isNaN(value) || ["function", "symbol"].includes(typeof value) || original instanceof Date || (value === undefined && Array.isArray(this))) {
       throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} is ${String(original)}, not an SQL value` });
+    }
+    // JSON would silently turn a Map or a Promise, for example, into an empty object.
+    const type = Object.prototype.toString.call(value).slice(8, -1);
+    if (!JSON_TYPES.includes(type) && Object.keys(value).length === 0) {
+      throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} has the unsupported type ${type}` });
     }
     return value;
   });

@@ -29,6 +29,13 @@ function checkString(name, value) {
   }
 }
 
+/** JSON would omit such a column, which would then keep this device's value. */
+function checkDefinedValues(resolution) {
+  for (const [name, value] of Object.entries(resolution ?? {})) {
+    if (value === undefined) throw new LazypageError({ error: "InvalidArgument", message: `the resolution of column ${name} is undefined` });
+  }
+}
+
 export async function openReplica(options) {
   checkOptions(options, OPEN_OPTIONS);
   checkString("token", options.token);
@@ -97,10 +104,16 @@ class Replica extends EventTarget {
     const isActive = () => !signal.aborted && !this.#channel.isClosed();
     // A listener that throws must not end the subscription.
     const notify = (listener, value) => queueMicrotask(() => isActive() && listener?.(value));
+    const deliverReport = (report) => {
+      // Until then, a refusal blocks the writes that are built on it. The listener's calls follow this one.
+      const transactionIds = report.conflicts.map(({ transactionId }) => transactionId);
+      if (transactionIds.length > 0) this.#call({ method: "markRefusalsReported", transactionIds }).catch(() => {});
+      onSync(report);
+    };
     for (let delayMs = MIN_RETRY_DELAY_MS; isActive(); ) {
       try {
         const result = await this.#call({ method: "waitForSnapshot" }, "snapshotWait");
-        if (result) notify(onSync, result);
+        if (result && onSync) notify(deliverReport, result);
         delayMs = MIN_RETRY_DELAY_MS;
       } catch (error) {
         // The status reports these, and the call has done its own backoff.
@@ -161,6 +174,7 @@ class Replica extends EventTarget {
   }
 
   async resolveConflict(token, resolution) {
+    [resolution].flat().forEach(checkDefinedValues);
     await this.#call({ method: "resolveConflict", token, resolution }, "edit");
   }
 

@@ -56,6 +56,10 @@ enum Call {
         transaction_id: String,
     },
     WaitForSnapshot,
+    /// A listener of a subscription receives these refusals.
+    MarkRefusalsReported {
+        transaction_ids: Vec<String>,
+    },
     Unsubscribe,
     CheckSettings,
     /// Going offline waits for the pages that are on their way.
@@ -137,6 +141,11 @@ pub fn run_request(replica: &Replica, request: Request, caller: Caller) -> Resul
         }
         Call::CheckSettings => Ok(Json::Null),
         Call::WaitForSnapshot => wait_for_snapshot(replica),
+        Call::MarkRefusalsReported { transaction_ids } => {
+            let ids = transaction_ids.iter().map(|id| id.parse()).collect::<Result<Vec<_>>>()?;
+            replica.mark_refusals_reported(&ids);
+            Ok(Json::Null)
+        }
         Call::Unsubscribe => {
             end_subscription();
             Ok(Json::Null)
@@ -157,9 +166,9 @@ fn wait_for_snapshot(replica: &Replica) -> Result<Json> {
     }
     let (report, subscription) = match subscription {
         Some(mut subscription) if status.queued_write_count == 0 => {
-            (subscription.wait_for_snapshot(SNAPSHOT_WAIT_TIMEOUT)?, subscription)
+            (subscription.wait_without_delivery(SNAPSHOT_WAIT_TIMEOUT)?, subscription)
         }
-        _ => (Some(replica.sync()?), replica.subscribe()),
+        _ => (Some(replica.sync_without_delivery()?), replica.subscribe()),
     };
     *SUBSCRIPTION.lock() = Some(subscription);
     Ok(report.as_ref().map(json::convert_sync_report).into())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::{
-    ErrorKind, Result, SnapshotId, error,
+    ErrorKind, Result, SnapshotId, TransactionId, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -34,6 +34,17 @@ impl Replica {
             is_behind: false,
         }
     }
+
+    /// Like [`Self::sync`], for a report that may not reach the application. Its refusals still block
+    /// the writes that are built on them, until [`Self::mark_refusals_reported`].
+    pub fn sync_without_delivery(&self) -> Result<SyncReport> {
+        Ok(self.run_reported_sync(|device| device.request_sync(Vec::new(), None))?.0)
+    }
+
+    /// Records that the application has been told that the writes `ids` are refused.
+    pub fn mark_refusals_reported(&self, ids: &[TransactionId]) {
+        self.engine.lock().state.mark_failures_reported(|id| ids.contains(&id));
+    }
 }
 
 impl Subscription {
@@ -41,6 +52,12 @@ impl Subscription {
     /// `timeout`. Commits in quick succession are delivered as one. A lost connection is opened
     /// again, and no commit is missed.
     pub fn wait_for_snapshot(&mut self, timeout: Duration) -> Result<Option<SyncReport>> {
+        let report = self.wait_without_delivery(timeout)?;
+        Ok(report.inspect(|report| self.replica.mark_report_delivered(report)))
+    }
+
+    /// Like [`Self::wait_for_snapshot`], with the sync of [`Replica::sync_without_delivery`].
+    pub fn wait_without_delivery(&mut self, timeout: Duration) -> Result<Option<SyncReport>> {
         let engine = self.replica.engine.clone();
         let deadline = engine.get_time().saturating_add(timeout);
         let mut retry = Retry::new(&engine);
@@ -79,7 +96,7 @@ impl Subscription {
                 }
             }
         }
-        let report = self.replica.sync()?;
+        let report = self.replica.sync_without_delivery()?;
         (self.reported, self.is_behind) = (Some(report.snapshot.id), false);
         Ok(Some(report))
     }
