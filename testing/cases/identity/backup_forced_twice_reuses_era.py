@@ -26,7 +26,8 @@ def run_scenario(name: str, is_restored: bool) -> None:
 
     def force_with_second_node() -> None:
         force_node()
-        shutil.rmtree(cluster.get_disk(2))
+        # The previous call's node2 may have been killed before it created its directory.
+        shutil.rmtree(cluster.get_disk(2), ignore_errors=True)
         cluster.start_nodes(2)
 
     def create_checkpointed_volume(volume: str) -> bool:
