@@ -1,26 +1,19 @@
-# K298: backup during rebuild
+# K298: a backup before or during a rebuild lacks volumes
 
-Status: open
+Status: fixed
 
-Found by a model tester of the operator's tools. A backup before or during `cluster rebuild` succeeds without all volumes.
+Found by a model tester of the operator's tools. Between `--bootstrap` and `cluster rebuild`, `back-up-volumes` exited 0
+with `SHA256SUMS` and 0 of 8 volumes. While the rebuild verified one shard, it had 5 of 8 (O16, B5).
 
+**Cause.** A shard answered `ListVolumes` from its state, even if it had not adopted the lost cluster's volumes.
 
-**Promise.** O16 (`back-up-volumes` exports each volume, writes `SHA256SUMS` last, and exits nonzero if one fails), B5. The symptom is that of K47.
+**Fix.** `volume list` fails while another cluster owns the storage, or an earlier checkpoint has a volume that the
+shard has not adopted. The shard's generation shows whether it found the storage empty, or has finished a rebuild. Such a
+shard reads no object, so the list still works in a storage outage.
 
-**Trigger.** The documented rebuild, while the regular backup of deployment.md keeps running.
-- Between step 2 (`--bootstrap`) and step 3: exit 0, `SHA256SUMS`, 0 of 8 volumes. The nodes are ready, and `volume list` exits 0 and is empty.
-- While `cluster rebuild` verifies one shard's objects (it reads every byte, so this is long): exit 0, `SHA256SUMS`, 5 of 8 volumes.
+**Cost.** After a rebuild that left a volume behind, it fails until that is repeated, if need be with `--allow-damaged`.
 
-Nothing tells that backup from a complete one. No live data is lost; the loss comes if it is restored as the newest backup, or replaces
-older ones in a rotation.
+**Limit.** Volumes whose checkpoint is lost do not count. The rebuild reports that loss, and nothing could end the refusal.
+`volume list --deleted`, which no backup reads, still lists only what can be undeleted now.
 
-**Cause.** `run_shard_part` in node/src/operations/cluster.rs answers `ListVolumes` from the shard's state, even if the shard has no
-generation because another cluster owns the storage, or has earlier generations that it has not adopted. `create_volume` has the first check.
-
-**Suggested fix.** Fail `ListVolumes`, or flag it so that the script fails, while the storage has another owner, or the shard has checkpoints
-below `oldest_owned`. A rebuild that has ended with a failure leaves the second state too: there the backup should export the rest and exit nonzero.
-
-**Script.** `k298_backup_before_rebuild_omits_volumes.py` beside this file (for testing/cases/operator; `BACKUP_SCRIPT` overrides
-`deploy/back-up-volumes`). Controls: the backups before the loss and after the rebuild have all 8 volumes.
-
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Test.** `operator/backup_before_rebuild_omits_volumes`.

@@ -60,6 +60,36 @@ impl Shard {
         self.find_sources(false).await.map(drop)
     }
 
+    /// On the leader, fails while object storage has volumes that a rebuild has yet to adopt. It reads
+    /// the storage only until the shard has adopted its predecessors.
+    pub async fn check_rebuild_complete(&self) -> Result<()> {
+        let generation = self.lock_state().header.generation;
+        let generation = match generation {
+            Some(generation) => generation,
+            None => self.ensure_generation(self.get_serving_term()?).await?,
+        };
+        let Some(ownership) = &self.config.ownership else { return Ok(()) };
+        if generation.oldest_owned < generation.current
+            || ownership.is_first_generation(generation.current).await
+        {
+            return Ok(());
+        }
+        for LostVolume { mut volume, .. } in self.find_sources(true).await?.volumes {
+            assign_adopted_id(&mut volume, generation.current);
+            if !volume.head.is_importing
+                && !self.lock_state().has_had_volume(volume.head.snapshot.volume_id)
+            {
+                bail!(
+                    InvalidArgument,
+                    "the rebuild has not recovered volume {:?} yet; wait for `lazypage cluster \
+                     rebuild`, or repeat it",
+                    volume.name
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// On the leader of a cluster that has taken over the object storage, verifies and adopts the
     /// volumes of the lost cluster's last checkpoint.
     ///

@@ -51,6 +51,8 @@ pub async fn run_cluster_operation(
                 Ok(Change::ActivateNode(_)) => return activate_location(node, change).await,
                 _ => return change.await,
             };
+            // Before a rebuild, the change could not be stored, and would still undo the revocation.
+            get_ownership(node).verify_storage().await?;
             revocations::raise_sequence(node).await?;
             change.await?;
             return store_revocation_state(node, &device).await;
@@ -143,6 +145,7 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
     }
     match operation {
         ClusterOperation::ListVolumes => {
+            shard.check_rebuild_complete().await?;
             for volumes in shard.list_volumes().chunks(VOLUMES_PER_FRAME) {
                 let name_leader = |info| VolumeInfo { leader: node.name.clone(), ..info };
                 let volumes = volumes.iter().cloned().map(name_leader).collect();

@@ -84,6 +84,11 @@ fn parse_record_number(path: &Path) -> Option<u32> {
     u32::from_str_radix(path.as_ref().strip_prefix("owners/")?, 16).ok()
 }
 
+/// With a random start, unrelated clusters do not take each other's objects for their own.
+fn derive_first_generation(cluster_id: ClusterId) -> u32 {
+    (u128::from_be_bytes(cluster_id) % FIRST_GENERATION_LIMIT) as u32
+}
+
 fn create_foreign_error() -> Error {
     error!(
         InvalidArgument,
@@ -255,6 +260,11 @@ impl Ownership {
             Some(owner) if self.check_owner(owner).await.is_ok() => Ok(owner.generation),
             _ => Ok(self.read_or_claim_owner(Claimable::Never).await?.generation),
         }
+    }
+
+    /// Returns whether this cluster got its `generation` on empty storage. Earlier releases used 0.
+    pub(crate) async fn is_first_generation(&self, generation: u32) -> bool {
+        generation == 0 || generation == derive_first_generation(*self.0.cluster_id.wait().await)
     }
 
     /// Fails unless this cluster owns the storage at some time after the call.
@@ -446,13 +456,11 @@ impl Ownership {
         let checkpoints = self.list_paths("checkpoints").await?;
         let epochs = checkpoints.iter().filter_map(CheckpointId::parse_path).map(|id| id.epoch);
         let cluster_id = *self.0.cluster_id.wait().await;
-        // With a random start, unrelated clusters do not take each other's objects for their own.
-        let first_generation = (u128::from_be_bytes(cluster_id) % FIRST_GENERATION_LIMIT) as u32;
         let generation = generation.max(epochs.map(extract_generation).max());
         let record = OwnerRecord {
             number: previous.map_or(0, |owner| owner.number + 1),
             cluster_id,
-            generation: generation.map_or(first_generation, |it| it + 1),
+            generation: generation.map_or(derive_first_generation(cluster_id), |it| it + 1),
             shard_count,
         };
         match self.create_record(&get_record_path(record.number), &record).await {
