@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lazypage_client::admin::Admin;
 use lazypage_core::{ErrorKind, error};
-use lazypage_placement::{Change, ClusterStatus, Topology};
+use lazypage_placement::{Change, ClusterStatus, NodeState, Topology};
 use lazypage_store::{StoreClient, StoreReport, StoreState};
 use lazypage_transport::keys::PeerIdentity;
 use serde_json::json;
@@ -70,6 +70,15 @@ fn change_node(admin: &Admin, node_id: u64, state: TargetState) -> Result<()> {
     submit_change(admin, &change)?;
     wait_for_completion(|| {
         let topology = get_cluster_status(admin)?.topology;
+        if let Some(node) = topology.nodes.get(&node_id) {
+            anyhow::ensure!(
+                node.state == NodeState::Removing
+                    || (node.state == NodeState::Draining && state == TargetState::Drained),
+                "another command has changed the state of {} to {:?}",
+                node.address.name,
+                node.state
+            );
+        }
         let replica_count = topology.groups.values().filter(|it| it.has_host(node_id)).count();
         let is_awaiting_removal =
             state == TargetState::Removed && topology.nodes.contains_key(&node_id);
