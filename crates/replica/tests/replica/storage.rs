@@ -291,3 +291,20 @@ fn page_that_is_received_again_survives_the_loss_of_unsynced_pages() {
     let mut state = open_state(&MemoryStore::from_files(files));
     assert_eq!(read_page(&mut state, 7, 1), Some(create_content(7, 1)));
 }
+
+#[test]
+fn power_loss_keeps_the_outcome_of_a_repeated_id() {
+    let store = LoggingStore::default();
+    let mut state = open_state(&store);
+    run_sync(&mut state, 2, &[0]);
+    let mut entry = create_entry(1, 10);
+    entry.reference.is_supplied = true;
+    state.enqueue_entry(entry).unwrap();
+    let is_queued_after_power_loss = || {
+        let state = open_state(&simulate_power_loss(&store.log.lock(), &[2]));
+        state.find_entry(create_id(1)).is_some_and(|entry| entry.is_undecided())
+    };
+    assert!(is_queued_after_power_loss());
+    state.apply_outcome(create_id(1), create_commit(2));
+    assert!(!is_queued_after_power_loss());
+}

@@ -190,3 +190,42 @@ async fn store_that_missed_deletes_drops_those_objects_but_not_a_later_put() {
         (10..20).map(build_path).collect::<Vec<_>>()
     );
 }
+
+/// Stores one object, stops store 0, and damages the header of its copy.
+async fn create_cluster_with_unreadable_file() -> TestCluster {
+    let mut cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..1).await;
+    cluster.wait_for_three_copies(1).await;
+    cluster.stores[0].stop().await;
+    let file = std::fs::File::options().write(true).open(&cluster.stores[0].list_files()[0]);
+    file.unwrap().write_all_at(b"?", 12).unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_file_is_deleted_after_a_missed_delete() {
+    let mut cluster = create_cluster_with_unreadable_file().await;
+    cluster.client.delete(&build_path(0)).await.unwrap();
+    cluster.stores[0].start().await;
+    wait_until(async || cluster.stores[0].list_files().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_removes_an_unreadable_file() {
+    let mut cluster = create_cluster_with_unreadable_file().await;
+    // Without another copy, there is neither a repair nor a tombstone.
+    for store in &mut cluster.stores[1..] {
+        store.stop().await;
+        std::fs::remove_file(&store.list_files()[0]).unwrap();
+    }
+    for store in &mut cluster.stores {
+        store.start().await;
+    }
+    assert_eq!(cluster.stores[0].list_files().len(), 1);
+    // The client may not have reconnected to store 0 yet.
+    wait_until(async || {
+        cluster.client.delete(&build_path(0)).await.is_ok()
+            && cluster.stores[0].list_files().is_empty()
+    })
+    .await;
+}

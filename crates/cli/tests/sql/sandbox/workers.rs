@@ -256,16 +256,27 @@ fn short_script_commits_once_although_its_process_dies_or_hangs() {
 
 #[test]
 fn endless_scripts_do_not_hold_up_another_volume() {
+    check_burst_of_endless_scripts(false);
+}
+
+#[test]
+fn endless_scripts_after_a_refused_one_do_not_hold_up_another_volume() {
+    check_burst_of_endless_scripts(true);
+}
+
+fn check_burst_of_endless_scripts(has_prior_refusal: bool) {
     let options = ClusterOptions { node_count: 1, ..ClusterOptions::for_tests() };
     let slow_volume = Volume::create_on(start_cluster(options), JOBS_SQL);
     let other_volumes = [(); 4].map(|()| Volume::create_on(slow_volume.cluster.clone(), JOBS_SQL));
     // Together these take 200 s of CPU time, which is longer than any call below waits.
     let endless = format!("{}; {ENDLESS_SERIES} SELECT count(*) FROM n", format_increment(1));
     let connection = Connection::open(&slow_volume);
-    let Outcome::Refused(error) = connection.decide_script(&endless) else {
-        panic!("it has ended")
-    };
-    assert_eq!(error.kind, ErrorKind::LimitExceeded);
+    if has_prior_refusal {
+        let Outcome::Refused(error) = connection.decide_script(&endless) else {
+            panic!("it has ended")
+        };
+        assert_eq!(error.kind, ErrorKind::LimitExceeded);
+    }
     for volume in &other_volumes {
         let _calls =
             Vec::from_iter((0..100).map(|_| connection.start_call(create_write(&endless))));
