@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
-    wire::{Exchange, Frame, Reserve, SyncRequest},
+    wire::{Exchange, Frame, Reserve, SyncRequest, WriteRef},
 };
 use lazypage_sequencer::{ReservationRequest, rules::bound_creation};
 use lazypage_shard::{LeaseRequest, SnapshotView};
@@ -24,6 +24,27 @@ use crate::{prefetch::send_prefetch, sequencer::Decision};
 const MAX_RESERVATION: Duration = Duration::from_secs(3);
 /// The longest reservation of an administrator, who can also renew it.
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
+
+/// Applies [`bound_creation`]. If only the node's clock makes the write old, that clock may have jumped,
+/// and the time of the expired outcomes replaces it.
+async fn date_write(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    reference: WriteRef,
+    queued_at_ms: u64,
+    device_time_ms: Option<u64>,
+) -> Result<WriteRef> {
+    let retention = context.shard.get_complete_outcome_age(volume_id)?;
+    let bound_at =
+        |now_ms| bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention);
+    let mut now_ms = context.node.clock.read_time_ms();
+    if bound_at(now_ms).created_lsn.is_some()
+        && device_time_ms.is_some_and(|time_ms| bound_at(time_ms).created_lsn.is_none())
+    {
+        now_ms = context.shard.find_outcome_expiry_ms(volume_id).await?.unwrap_or(now_ms);
+    }
+    Ok(bound_at(now_ms))
+}
 
 /// Serves `exchange`.
 pub async fn run_exchange(
@@ -64,13 +85,9 @@ pub async fn run_exchange(
         for write in writes {
             let mut write = load_write(&writer, write).await;
             if let Intent::Script { script, .. } = &write.intent {
-                write.reference = bound_creation(
-                    write.reference,
-                    script.time_ms,
-                    context.node.clock.read_time_ms(),
-                    device_time_ms,
-                    shard.get_complete_outcome_age(volume_id)?,
-                );
+                write.reference =
+                    date_write(context, volume_id, write.reference, script.time_ms, device_time_ms)
+                        .await?;
             }
             loaded_writes.push(write);
         }
