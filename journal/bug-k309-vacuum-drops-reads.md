@@ -1,11 +1,15 @@
-# K309: vacuum drops reads
+# K309: a VACUUM drops the reads of a DB-API transaction
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. A VACUUM, even a refused one, drops the reads of a DB-API transaction.
+**Found by.** A model tester of the clients.
 
+**How it showed.** After a read and a VACUUM, even a refused one, a write overwrote another device's value (C18).
 
-- Promise: C18. A later write of the transaction overwrites another device's value. Rare input.
-- Cause: crates/client/src/connection.rs: Vacuum (and, by reading, SetAutoVacuum) calls run_single_write while the implicit transaction has only read, and commit() takes self.transaction with its ReadSet.
+**Cause.** VACUUM and `PRAGMA auto_vacuum` committed the implicit transaction, which had only read.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Fix.** They run in a transaction of their own. The implicit one keeps its reads and savepoints.
+
+**Cost.** None.
+
+**Test.** `connectors/vacuum_discards_transaction_reads`.

@@ -308,11 +308,11 @@ impl Connection {
                 bail!(SqlError, "cannot run {} from within a transaction", statement.sql)
             }
             SetAutoVacuum => {
-                let result = self.run_single_write(&kind, statement.clone())?;
+                let result = self.run_maintenance_write(&kind, statement.clone())?;
                 self.auto_vacuum_pragma = Some(statement);
                 return Ok(result);
             }
-            Vacuum => return self.run_single_write(&kind, statement),
+            Vacuum => return self.run_maintenance_write(&kind, statement),
             Pragma { name, has_argument } => {
                 return self.run_pragma(&name, has_argument, statement);
             }

@@ -13,6 +13,19 @@ use super::{Connection, Phase, StatementResult};
 use crate::{WriteMode, WriteOptions, WriteResult};
 
 impl Connection {
+    /// Runs VACUUM or `PRAGMA auto_vacuum`. An implicit transaction that has only read continues after it.
+    pub(super) fn run_maintenance_write(
+        &mut self,
+        kind: &StatementKind,
+        statement: Statement,
+    ) -> Result<StatementResult> {
+        let transaction = std::mem::take(&mut self.transaction);
+        self.transaction.is_synced = transaction.is_synced;
+        let result = self.run_single_write(kind, statement);
+        self.transaction = transaction;
+        result
+    }
+
     /// Runs `statement` as a whole transaction, in one call of the replica.
     pub(super) fn run_single_write(
         &mut self,
