@@ -1,11 +1,18 @@
-# K307: unreported insert
+# K307: an insert that failed unseen does not block a write with its rowid
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. After an offline INSERT ... RETURNING fails unseen in `sqlite3_reset`, a write with its id can reach another row.
+**Found by.** A model tester of the clients.
 
+**How it showed.** Offline, an INSERT ... RETURNING failed in `sqlite3_reset`, after a `lazypage_submit` or with a full-text trigger.
+The host ignored that. A later DELETE by the returned id removed another device's row (P7.4, W14).
 
-- Promise: P7.4, W14 (siblings: K55, K208). Offline, after a lazypage_submit or with a full-text trigger. The first also reproduces with a single-row insert and get() in better-sqlite3 (browser/probe5.mjs), which throws nothing.
-- Cause: crates/client/src/sql/recovery.rs store_without_run sets is_reported = true ('No read has shown it'), and the entry has no footprint. For bindings/sqlite/src/unreported.rs keep_failed_write, RETURNING has shown the rowid and the application has seen no error.
+**Cause.** The refusal was stored as reported, and without its rowids. The fixer found a sibling: an online COMMIT without row changes,
+as with a full-text trigger, had no SQL, so no unreported refusal blocked it (K55).
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+**Fix.** The refusal is unreported, and has the range of rowids that the update hook reported for each table. A write that contains one is
+blocked. Without any event, every rowid up to `last_insert_rowid()` counts. A COMMIT without row changes is checked by its traced SQL.
+
+**Cost.** Until the refusal is reported, a write that contains such a number by chance is blocked too.
+
+**Test.** `extension/unreported_insert_does_not_block_its_rowid`.

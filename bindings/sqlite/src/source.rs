@@ -25,7 +25,8 @@ use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
 use crate::trace::TraceRegistration;
 use crate::unreported::{
-    UnreportedWrite, find_suspendable_write, find_unreported_write, keep_failed_write,
+    UnreportedWrite, build_source_script, find_suspendable_write, find_unreported_write,
+    keep_failed_write,
 };
 use crate::write_lock::WriteGuard;
 
@@ -154,7 +155,11 @@ impl ReplicaSource {
                 );
                 Err(error)
             }
-            _ => Ok(()),
+            Err(_) => {
+                writer.set_source_script(build_source_script(&log.statements));
+                Ok(())
+            }
+            Ok(()) => Ok(()),
         }
     }
 
@@ -382,6 +387,10 @@ impl PageSource for ReplicaSource {
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
         let mut unreported_write = find_unreported_write(self.get_connection());
+        if let Some(write) = &mut unreported_write {
+            let row_log = self.registration.connection.row_log.lock();
+            write.set_inserted_rowids(self.get_connection(), &row_log.statements);
+        }
         self.commit_pages(pages, unreported_write.as_mut()).map_err(|mut error| {
             if let Some(write) = unreported_write {
                 error = keep_failed_write(&self.registration.get_shared().replica, write, error);

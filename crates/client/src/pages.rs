@@ -20,6 +20,8 @@ pub struct PageTransaction {
     user_version: Option<i32>,
     /// See [`Self::set_row_changes`].
     recorded_script: Option<Script>,
+    /// See [`Self::set_source_script`].
+    source_script: Option<Script>,
     reader: PageReader,
     changes: Overlay,
     start_statistics: Statistics,
@@ -58,6 +60,7 @@ impl Replica {
             requested_page_count: None,
             user_version: None,
             recorded_script: None,
+            source_script: None,
             reader,
             changes,
             start_statistics,
@@ -199,6 +202,12 @@ impl PageTransaction {
         self.recorded_script = Some(recorded);
     }
 
+    /// States the SQL that has written the pages, for a commit without row changes. It never runs, but the
+    /// commit is blocked if it names a row of a write whose refusal has not been reported.
+    pub fn set_source_script(&mut self, script: Script) {
+        self.source_script = Some(script);
+    }
+
     /// Commits in `strict` mode, or queues the commit if the replica is offline. Of `options`,
     /// only `transaction_id` applies.
     pub fn commit(self, options: &WriteOptions) -> Result<WriteResult> {
@@ -228,6 +237,7 @@ impl PageTransaction {
         }
         let mut entry = OutboxEntry::new(reference, digest, WriteMode::Strict);
         entry.pages = Some(Arc::new(pages));
+        entry.source_script = self.source_script.take().map(Arc::new);
         if let Some(script) = self.recorded_script.take() {
             entry.set_script(Arc::new(script));
             entry.is_recorded = true;

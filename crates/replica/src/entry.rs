@@ -143,6 +143,10 @@ pub struct OutboxEntry {
     /// For an entry that is not stored yet: its script's `based_on` after the write.
     #[serde(skip)]
     pub successor_token: Option<ReadToken>,
+    /// For pages without a script that are not stored yet: the SQL that has written them. It is only
+    /// searched for the names of rows.
+    #[serde(skip)]
+    pub source_script: Option<Arc<Script>>,
 }
 
 /// Returns the id of the retry of a write whose refusal is recorded under `id`.
@@ -193,12 +197,18 @@ impl OutboxEntry {
             stored_script: None,
             new_script: None,
             successor_token: None,
+            source_script: None,
         }
     }
 
     /// Sets the SQL of an entry that is about to be queued.
     pub fn set_script(&mut self, script: Arc<Script>) {
         self.new_script = Some(script);
+    }
+
+    /// Returns the SQL in which an entry that is not stored yet can name rows.
+    pub(crate) fn get_naming_script(&self) -> Option<&Arc<Script>> {
+        self.new_script.as_ref().or(self.source_script.as_ref())
     }
 
     /// Returns `false` for raw pages.

@@ -4,11 +4,17 @@
 //! another run. Until the outcome is known, a [`WriteGuard`] makes the server compare the rows.
 //! Afterwards, the first write that names such a row is refused, which tells the application.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use lazypage_core::{
     Result, TransactionId, bail, error,
-    script::{RowName, Script, ShownRow, write_set::sort_keys},
+    script::{
+        RowName, Script, ScriptAccesses, ShortHash, ShownRow, hash_name, tokens::tokenize,
+        write_set::sort_keys,
+    },
     wire::WriteGuard,
 };
 
@@ -71,6 +77,19 @@ impl NamedValues {
         })
     }
 
+    /// Returns whether `later`, which is not stored yet, may name a row that `earlier` has shown.
+    pub fn names_shown_row(&self, earlier: &OutboxEntry, later: &OutboxEntry) -> bool {
+        let may_access_table = |table| match (&later.accesses, later.get_naming_script()) {
+            (ScriptAccesses::Listed { .. }, _) | (_, None) => {
+                later.accesses.may_access_table(table)
+            }
+            (_, Some(script)) => iterate_name_hashes(script).any(|hash| hash == table),
+        };
+        (earlier.shown_rows.iter()).any(|row| {
+            self.contains_name(row, later) && (row.is_direct || may_access_table(row.table))
+        })
+    }
+
     /// Returns whether `later` may name a row that the applied entry `earlier` has not inserted.
     pub fn names_void_row(&self, earlier: &OutboxEntry, later: &OutboxEntry) -> bool {
         self.iterate_named_rows(earlier, later).any(|row| earlier.is_row_void(row))
@@ -85,7 +104,27 @@ fn has_random_key(row: &ShownRow) -> bool {
     )
 }
 
+/// Iterates over the [`hash_name`] of each token of `script`.
+fn iterate_name_hashes(script: &Script) -> impl Iterator<Item = ShortHash> {
+    let tokens = script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
+    tokens.map(|token| hash_name(token.text.trim_matches(['"', '\'', '`', '[', ']'])))
+}
+
 impl OutboxEntry {
+    /// Adds the `rowids` of each table that the application's own SQLite has inserted for `script`.
+    pub fn add_shown_rowids(
+        &mut self,
+        script: &Script,
+        rowids: &BTreeMap<String, RangeInclusive<i64>>,
+    ) {
+        self.shown_rows.extend(rowids.iter().map(|(table, range)| {
+            let (name, table) =
+                (RowName::AssignedRowids(*range.start(), *range.end()), hash_name(table));
+            let is_direct = iterate_name_hashes(script).any(|hash| hash == table);
+            ShownRow { name, table, is_direct, hashes: Default::default() }
+        }));
+    }
+
     /// Adds the `rows` of a run of `script` that the application can see.
     pub fn add_shown_rows(&mut self, script: &Script, mut rows: Vec<ShownRow>) {
         // A value that the application has stated means the same in every run.
@@ -216,7 +255,7 @@ impl ReplicaState {
     /// inserted. Another row may have that key, and a later write may mean that row.
     pub(crate) fn check_void_rows(&mut self, entry: &OutboxEntry) -> Result<()> {
         let is_checked = entry.is_queued() && !self.ledger.void_rows.is_empty();
-        let Some(script) = entry.new_script.as_deref().filter(|_| is_checked) else {
+        let Some(script) = entry.get_naming_script().filter(|_| is_checked) else {
             return Ok(());
         };
         let values = NamedValues::new(script);

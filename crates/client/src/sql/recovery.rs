@@ -2,7 +2,7 @@
 //!
 //! Invariant: such a write ends in the outbox, as queued or as refused, unless the call fails.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use lazypage_core::{Error, ErrorKind, Result, TransactionId, script::Script};
 use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
@@ -40,7 +40,7 @@ impl Replica {
             || is_online && options.mode == Some(WriteMode::Script)
         {
             options.mode = Some(WriteMode::Script);
-            return self.store_without_run(script, &options, None);
+            return self.store_without_run(script, &options, None, |_| {});
         }
         let mut result = self.queue_script(script, &options);
         let needs_network =
@@ -65,7 +65,23 @@ impl Replica {
         options: &WriteOptions,
         error: Error,
     ) -> Result<()> {
-        self.store_without_run(script, options, Some(error))
+        self.store_without_run(script, options, Some(error), |_| {})
+    }
+
+    /// Like [`Self::store_refused_write`], after the application's own SQLite has run `source_script`
+    /// and inserted `rowids`, by table. Until the refusal is reported, it blocks a write that names one.
+    pub fn store_unreported_write(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        error: Error,
+        source_script: &Script,
+        rowids: &BTreeMap<String, RangeInclusive<i64>>,
+    ) -> Result<()> {
+        self.store_without_run(script, options, Some(error), |entry| {
+            entry.is_reported = false;
+            entry.add_shown_rowids(source_script, rowids);
+        })
     }
 
     fn store_without_run(
@@ -73,6 +89,7 @@ impl Replica {
         script: &Script,
         options: &WriteOptions,
         error: Option<Error>,
+        complete_entry: impl FnOnce(&mut OutboxEntry),
     ) -> Result<()> {
         let (replica, script) = self.extract_settings(script)?;
         let _writer = self.engine.acquire_writer()?;
@@ -99,6 +116,7 @@ impl Replica {
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         entry.accesses = replica.list_accesses(&script);
         entry.set_script(Arc::new(script));
+        complete_entry(&mut entry);
         self.engine.submit_entry(entry, attempt.create_submission()).map(drop)
     }
 

@@ -13,7 +13,11 @@ use lazypage_core::{
 };
 
 use super::{Footprint, graph::describe_blocking, provisional::PossibleWrites};
-use crate::{EntryState, OutboxEntry, ReplicaState, retry::InsertedRows, shown_rows::NamedValues};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState,
+    retry::{InsertedRows, VoidRowid},
+    shown_rows::NamedValues,
+};
 
 impl ReplicaState {
     /// Starts or stops collecting the writes that fail. The next new entry is built on them.
@@ -36,7 +40,7 @@ impl ReplicaState {
         if index.live.len() == entries.get_count() && ended_entries.is_empty() {
             return Ok(());
         }
-        let script = entry.new_script.clone();
+        let script = entry.get_naming_script().cloned();
         let named_keys = script.as_deref().map(Script::list_named_keys).unwrap_or_default();
         let footprint = script.as_deref().map(|it| Footprint::from_script(it, entry.is_recorded));
         let (_, used_keys) = footprint.unwrap_or_default();
@@ -71,6 +75,17 @@ impl ReplicaState {
             is_unreported(sequence) && !self.is_claimed(entries.get_entry(sequence).get_id())
         };
         entry.add_requirements(index.dependencies.find_writers(u64::MAX, &used_keys, is_accepted));
+        // A write without a recording has no keys, although it may have shown rowids.
+        let values = std::cell::LazyCell::new(|| script.as_deref().map(NamedValues::new));
+        let named = entries.select_entries(index.unreported.iter()).filter(|earlier| {
+            !earlier.is_recorded
+                && !earlier.shown_rows.is_empty()
+                && values.as_ref().is_some_and(|values| values.names_shown_row(earlier, entry))
+        });
+        for sequence in Vec::from_iter(named.map(|earlier| earlier.sequence)) {
+            entry.add_requirements([sequence]);
+            entry.void_rowid = Some(VoidRowid::Reassignable);
+        }
         if entry.requires_earlier_writes {
             entry.add_requirements(index.unreported.iter().copied());
         }
