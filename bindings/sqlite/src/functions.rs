@@ -6,8 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use lazypage_client::{
-    ConflictToken, OutboxWrite, Replica, Resolution, Script, TransactionId, WriteOptions,
-    WriteResult, WriteState, json, parse_script,
+    ConflictToken, Replica, Resolution, Script, TransactionId, WriteOptions, WriteResult,
+    WriteState, json, parse_script,
 };
 use lazypage_core::{Result, bail, error};
 use lazypage_replica::derive_retry_id;
@@ -224,16 +224,12 @@ fn retry_write(call: &Call) -> Result<Json> {
     let retry = if is_forced { Replica::force_write } else { Replica::retry_write };
     let shared = call.find_shared()?;
     call.run_locked(|replica| {
-        let is_refused =
-            |it: &OutboxWrite| it.transaction_id == id && it.state == WriteState::Refused;
-        let old_outbox = replica.list_outbox();
         if is_forced
-            && old_outbox.iter().any(is_refused)
+            && replica.find_write(id).is_some_and(|write| write.state == WriteState::Refused)
             && let Some(renumbered) = renumber_rows(&shared.replica, id, true)?
         {
             // A retry keeps its id, unless the server has recorded a refusal for that.
-            let has_id = replica.list_outbox().iter().any(|write| write.transaction_id == id);
-            let id = if has_id { id } else { derive_retry_id(id) };
+            let id = if replica.find_write(id).is_some() { id } else { derive_retry_id(id) };
             return Ok(json!({ "transaction_id": id.to_string(), "renumbered": renumbered }));
         }
         Ok(json!({ "transaction_id": retry(replica, id)?.to_string() }))

@@ -111,6 +111,12 @@ impl Replica {
             .collect()
     }
 
+    /// Returns the write `id`, if the outbox has it. No refusal counts as reported by this call.
+    pub fn find_write(&self, id: TransactionId) -> Option<OutboxWrite> {
+        let state = &self.engine.lock_current().state;
+        describe_entry(state, state.find_entry(id)?)
+    }
+
     /// Like [`Self::list_outbox`], for the writes that are not `Queued`. They do not count as reported.
     pub(crate) fn list_failed_writes(&self) -> Vec<OutboxWrite> {
         let state = &self.engine.lock_current().state;
