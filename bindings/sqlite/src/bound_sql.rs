@@ -111,6 +111,17 @@ impl Parameter {
         if let Self::Exact(value) = self { Some(value.clone()) } else { None }
     }
 
+    /// Like [`Self::get_exact_value`], but accepts a whole number of up to 15 digits, because
+    /// better-sqlite3 binds an integer key as a REAL.
+    pub fn get_key_value(&self) -> Option<Value> {
+        match self {
+            Self::Rounded(real) if real.fract() == 0.0 && real.abs() < 1e15 => {
+                Some(Value::Real(*real))
+            }
+            _ => self.get_exact_value(),
+        }
+    }
+
     /// Returns its exact value, or else the only one of `stored_values` that it may be. A REAL that
     /// matches none stays rounded.
     pub fn restore_value<'a>(

@@ -24,6 +24,10 @@ const REQUIRED_OPTIONS: [(c_int, &str); 2] =
 /// The default before SQLite 3.45, which is the lower one.
 const DEFAULT_MAX_PAGE_COUNT: i64 = 1_073_741_823;
 
+/// The keywords that can follow the name in CREATE VIEW or CREATE TRIGGER.
+const NAME_TERMINATORS: [&str; 8] =
+    ["as", "(", "before", "after", "instead", "insert", "update", "delete"];
+
 /// Finds a temporary object that could change what a statement on the volume does.
 const TEMPORARY_OBJECTS_SQL: &str = "
     SELECT count(*) FROM sqlite_temp_schema
@@ -41,6 +45,7 @@ pub struct ConnectionState {
     has_disabled_foreign_keys: AtomicBool,
     /// Whether `PRAGMA case_sensitive_like` has replaced the function `like`.
     pub has_like_pragma: AtomicBool,
+    /// Also has the temporary triggers, whose reads are just as unknown.
     pub temporary_view_names: Mutex<BTreeSet<String>>,
     /// The pragmas that are set to a value which a script cannot run with.
     unsupported_pragmas: Mutex<BTreeSet<String>>,
@@ -96,8 +101,9 @@ impl ConnectionState {
     pub fn observe_statement(&self, statement: RunningStatement) {
         let sql = if statement.is_read_only() { String::new() } else { statement.read_sql() };
         let header =
-            strip_keyword(&sql, "create").map_or("", |it| split_before(it, &["as", "("]).0);
-        if has_keyword(header, &["view"]) && has_keyword(header, &["temp", "temporary"]) {
+            strip_keyword(&sql, "create").map_or("", |it| split_before(it, &NAME_TERMINATORS).0);
+        if has_keyword(header, &["view", "trigger"]) && has_keyword(header, &["temp", "temporary"])
+        {
             self.temporary_view_names.lock().extend(split_words(header).pop().map(|it| it.0));
         }
     }

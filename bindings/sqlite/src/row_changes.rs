@@ -4,6 +4,7 @@
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
 //! retried and forced. `journal/extension-row-changes.md` has the alternatives.
 
+mod constraints;
 mod deltas;
 mod diff;
 mod events;

@@ -79,6 +79,7 @@ pub struct RowLog {
     is_commit_traced: bool,
     untraced_reads: UntracedReadDetector,
     script_queries: BTreeSet<Arc<str>>,
+    trigger_names: BTreeSet<Arc<str>>,
 }
 
 /// The log of a transaction that is committing.
@@ -89,6 +90,8 @@ pub struct TransactionLog {
     pub has_untraced_read: bool,
     /// The SQL that it has passed to `lazypage_query`.
     pub script_queries: BTreeSet<Arc<str>>,
+    /// The triggers whose start the trace has reported.
+    pub trigger_names: BTreeSet<Arc<str>>,
     /// The changes without an event. It lacks the rows that a statement outside BEGIN changed itself.
     pub unobserved_count: usize,
 }
@@ -129,6 +132,11 @@ impl RowLog {
     pub fn add_script_query(&mut self, sql: &str) {
         let sql = self.intern_text(sql);
         self.script_queries.insert(sql);
+    }
+
+    pub fn add_trigger_name(&mut self, name: &str) {
+        let name = self.intern_text(name);
+        self.trigger_names.insert(name);
     }
 
     fn create_savepoint(&self, connection: HostConnection) -> Savepoint {
@@ -347,7 +355,12 @@ impl RowLog {
         if let Some(write) = last_write.filter(|write| !write.events.is_empty()) {
             write.row_count = (-unobserved_count).try_into().ok().filter(|&count| count > 0);
         }
+        // Only the trace shows whether a temporary trigger has run. The second database is `temp`.
+        let is_untraced = self.current_write.as_ref().is_some_and(|it| it.step_count.is_some());
+        self.untraced_reads.has_read |=
+            is_untraced && connection.list_schemas().get(1).is_some_and(|it| it.name_address != 0);
         TransactionLog {
+            trigger_names: std::mem::take(&mut self.trigger_names),
             is_complete: !self.is_full() && (is_autocommit || self.is_commit_traced),
             has_untraced_read: self.untraced_reads.has_read,
             script_queries: self.script_queries,

@@ -3,7 +3,7 @@
 //! The callback is set when a connection opens, so that one of the application replaces it.
 
 use std::collections::BTreeMap;
-use std::ffi::{c_int, c_uint, c_void};
+use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -77,6 +77,12 @@ unsafe extern "C" fn handle_event(
                 // For a nested statement, `argument` is a copy of its SQL as a comment.
                 let is_nested = argument.addr() != sql.addr();
                 state.row_log.lock().handle_start(connection, statement, is_nested);
+                // SAFETY: the argument of this event is a NUL-terminated text.
+                let comment = is_nested.then(|| unsafe { CStr::from_ptr(argument.cast()) });
+                let comment = comment.unwrap_or_default().to_string_lossy();
+                if let Some(name) = comment.trim_start_matches("-- ").strip_prefix("TRIGGER ") {
+                    state.row_log.lock().add_trigger_name(name);
+                }
             } else {
                 state.row_log.lock().handle_end(connection, statement);
             }

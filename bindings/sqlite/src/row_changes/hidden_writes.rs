@@ -4,16 +4,11 @@
 use std::collections::BTreeMap;
 
 use super::events::StatementRun;
+use super::reads::read_target;
 use super::triggers::split_trigger;
 use super::{Commit, WrittenTable};
 use crate::words::Names;
 use crate::write_statement::{Verb, WriteStatement};
-
-/// Returns whether a constraint of the table `name` may have ON CONFLICT REPLACE.
-fn may_replace_rows(commit: &Commit, name: &str) -> bool {
-    let sql = "SELECT 1 FROM sqlite_schema WHERE name = ? AND instr(upper(sql), 'REPLACE')";
-    !commit.replica.query(sql, &[name.into()]).is_ok_and(|result| result.rows.rows.is_empty())
-}
 
 /// Returns whether the pages show one changed row for each row that `runs` have inserted or updated
 /// in `table`.
@@ -35,7 +30,10 @@ fn are_all_writes_visible(
             let only_adds_rows = !write.is_replace && write.assignments.is_empty();
             let is_only_write =
                 commit.log.statements.iter().filter(|it| it.is_outer_write).count() == 1;
-            if only_adds_rows && is_only_write && !may_replace_rows(commit, &table.name) {
+            if only_adds_rows
+                && is_only_write
+                && read_target(commit, &table.name).is_ok_and(|it| !it.may_replace_rows)
+            {
                 return true;
             }
             match write.list_value_rows() {

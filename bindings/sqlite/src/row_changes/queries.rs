@@ -2,6 +2,7 @@
 //!
 //! The columns that it reads from a row that it updates are left to a query of that row.
 
+use super::constraints::build_key_scan;
 use super::table::{Table, quote_name};
 use crate::words::{Names, has_subquery, list_equalities};
 use crate::write_statement::{Verb, WriteStatement};
@@ -12,6 +13,13 @@ pub struct Target {
     /// The columns of each unique key in lowercase, with their collations. One that is an
     /// expression, or of a partial index, has an empty name.
     pub unique_keys: Vec<Vec<(String, String)>>,
+    pub columns_with_default: Names,
+    /// Whether a constraint or trigger can make any statement keep only some of its rows.
+    pub may_skip_rows: bool,
+    /// Whether a constraint has ON CONFLICT REPLACE.
+    pub may_replace_rows: bool,
+    /// Whether a CHECK constraint or a trigger's RAISE can depend on any column of a row.
+    pub has_row_check: bool,
 }
 
 /// Returns `keyword` and `content`, or nothing if `content` is empty.
@@ -58,21 +66,21 @@ fn build_match_query(
     Some(clauses.concat())
 }
 
-/// Returns the query of the existing rows that have a new row's values of the unique `key`.
-fn build_collision_query(
+/// Returns the query of the values that the INSERT `write` supplies for `columns`, if it supplies all.
+pub fn format_inserted_values<'a>(
     write: &WriteStatement,
     table: &Table,
-    key: &[(String, String)],
+    columns: impl Iterator<Item = &'a String>,
 ) -> Option<String> {
-    let find_position = |(name, _): &(String, String)| {
+    let find_position = |name: &String| {
         let index = table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(name))?;
         write.find_position(index, name)
     };
-    let positions = key.iter().map(find_position).collect::<Option<Vec<_>>>()?;
+    let positions = columns.map(find_position).collect::<Option<Vec<_>>>()?;
     let select_values = |row: &[&str]| {
         Vec::from_iter(positions.iter().filter_map(|&it| row.get(it).copied())).join(", ")
     };
-    let values = match write.list_value_rows() {
+    Some(match write.list_value_rows() {
         Some(rows) => {
             let rows = Vec::from_iter(rows.iter().map(|row| select_values(row)));
             format!("SELECT * FROM (VALUES ({}))", rows.join("), ("))
@@ -88,7 +96,16 @@ fn build_collision_query(
                 "WITH lazypage_source({names}) AS ({source}) SELECT {selection} FROM lazypage_source"
             )
         }
-    };
+    })
+}
+
+/// Returns the query of the existing rows that have a new row's values of the unique `key`.
+pub fn build_collision_query(
+    write: &WriteStatement,
+    table: &Table,
+    key: &[(String, String)],
+) -> Option<String> {
+    let values = format_inserted_values(write, table, key.iter().map(|(name, _)| name))?;
     let names = Vec::from_iter(key.iter().map(|(name, _)| quote_name(name)));
     let terms =
         names.iter().zip(key).map(|(name, it)| format!("{name} COLLATE {}", quote_name(&it.1)));
@@ -126,13 +143,19 @@ pub fn list_queries(
     }
     let may_skip_row = match write.list_value_rows() {
         Some(rows) => row_count < rows.len(),
-        None => row_count == 0 || write.is_ignoring || !write.upsert_clauses.is_empty(),
+        None => {
+            row_count == 0
+                || write.is_ignoring
+                || !write.upsert_clauses.is_empty()
+                || target.is_some_and(|it| it.may_skip_rows)
+        }
     };
-    if let Some(Target { table, unique_keys }) = target.filter(|_| may_skip_row) {
-        queries
-            .extend(unique_keys.iter().filter_map(|key| build_collision_query(write, table, key)));
-        if unique_keys.iter().flatten().any(|(name, _)| name.is_empty()) {
-            queries.push(format!("SELECT * FROM {}", quote_name(&table.name)));
+    if let Some(target @ Target { table, unique_keys, .. }) = target.filter(|_| may_skip_row) {
+        // The key "rowid" repeats an INTEGER PRIMARY KEY.
+        let has_alias = table.rowid_name.is_none() && table.get_rowid_name().is_some();
+        for key in &unique_keys[..unique_keys.len() - usize::from(has_alias)] {
+            let query = build_collision_query(write, table, key);
+            queries.extend(query.or_else(|| build_key_scan(write, target, key)));
         }
     }
     queries

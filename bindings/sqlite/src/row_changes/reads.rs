@@ -13,8 +13,10 @@ use lazypage_client::{ReadToken, Script, Statement, Value, params};
 use lazypage_core::script::TokenQuery;
 use lazypage_core::{Result, error};
 
+use super::constraints::{format_row_query, list_foreign_key_queries, list_skipped_row_queries};
 use super::events::StatementRun;
-use super::queries::{Target, list_queries};
+use super::foreign_keys::{ForeignKey, read_foreign_keys};
+use super::queries::{Target, build_collision_query, list_queries};
 use super::table::quote_name;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
@@ -55,6 +57,12 @@ const UNIQUE_KEYS_SQL: &str = r#"
     FROM pragma_index_list(?) AS list, pragma_index_xinfo(list.name) AS info
     WHERE list."unique" AND info.key ORDER BY list.seq"#;
 
+/// The SQL of the table `?1` and its triggers, and its columns that have a default.
+const DEFINITION_SQL: &str = r#"
+    SELECT group_concat(sql, char(10)), (SELECT group_concat(format('"%w"', name))
+        FROM pragma_table_info(?1) WHERE dflt_value NOT LIKE 'null')
+    FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE"#;
+
 pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let table = read_table(commit.replica, name)?;
     let parse_column = |row: &Vec<Value>| match &row[..] {
@@ -65,7 +73,25 @@ pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let keys = rows.chunk_by(|a, b| a[0] == b[0]).map(|key| key.iter().map(parse_column).collect());
     let rowid_names = table.get_rowid_name().into_iter().flat_map(|name| [name, "rowid"]);
     let rowid_keys = rowid_names.map(|name| vec![(name.to_ascii_lowercase(), "BINARY".into())]);
-    Ok(Target { unique_keys: keys.chain(rowid_keys).collect(), table })
+    let definition = commit.replica.query(DEFINITION_SQL, params![name])?.rows.rows.concat();
+    let [sql, default_names] = [0, 1].map(|index| match definition.get(index) {
+        Some(Value::Text(text)) => text.to_ascii_lowercase(),
+        Some(Value::NonUtf8Text(bytes)) => String::from_utf8_lossy(bytes).to_ascii_lowercase(),
+        _ => String::new(),
+    });
+    let words = split_words(&sql);
+    let has_action = |action: &str| {
+        let mut pairs = words.array_windows();
+        pairs.any(|[first, second]| ["conflict", "("].contains(&&*first.0) && second.0 == action)
+    };
+    Ok(Target {
+        unique_keys: keys.chain(rowid_keys).collect(),
+        table,
+        columns_with_default: Names::from_sql(&default_names),
+        may_skip_rows: has_action("ignore") || has_action("fail"),
+        may_replace_rows: has_action("replace"),
+        has_row_check: has_keyword(&sql, &["check", "raise"]),
+    })
 }
 
 /// Returns whether a query with `names` reads the header or one of SQLite's own tables.
@@ -98,6 +124,27 @@ fn is_row_filter(commit: &Commit, sql: &str) -> bool {
         && !split_words(source).iter().any(|(name, _)| commit.schema.has_view(name))
 }
 
+fn may_have_fired_temporary_trigger(commit: &Commit) -> bool {
+    let is_temporary = |name: &str| {
+        !commit.schema.trigger_names.iter().any(|it| it == name)
+            || commit.temporary_view_names.contains(name)
+    };
+    commit.log.trigger_names.iter().any(|name| is_temporary(name))
+}
+
+/// What the other writes of a transaction can mean for a statement of a trigger.
+#[derive(Default)]
+struct TriggerContext {
+    /// A trigger inherits the conflict clause of the statement that fires it.
+    inherits_ignore: bool,
+    inherits_replace: bool,
+    /// Whether a statement that can fire a trigger may have failed.
+    may_have_failed: bool,
+    has_update_hook: bool,
+    /// The targets of DELETE, in lowercase.
+    deleted_table_names: BTreeSet<String>,
+}
+
 /// The reads of one transaction.
 pub struct Reads<'a> {
     commit: &'a Commit<'a>,
@@ -115,6 +162,9 @@ pub struct Reads<'a> {
     sql_byte_count: usize,
     /// Whether [`METADATA_QUERIES`] stand for a read that cannot be repeated.
     compares_all_metadata: bool,
+    trigger_context: TriggerContext,
+    /// The enforced foreign keys, once a write may have failed.
+    foreign_keys: Option<Vec<ForeignKey>>,
 }
 
 impl<'a> Reads<'a> {
@@ -135,10 +185,14 @@ impl<'a> Reads<'a> {
             known_queries: BTreeSet::new(),
             sql_byte_count: 0,
             compares_all_metadata: false,
+            trigger_context: TriggerContext::default(),
+            foreign_keys: None,
         };
         let (schema, mut targets) = (commit.schema, BTreeMap::new());
         for (index, run) in runs.iter().enumerate() {
             let Some(write) = run.write else { continue };
+            reads.observe_write(write);
+            reads.trigger_context.has_update_hook |= !run.logged.events.is_empty();
             let names = run.events.iter().map(|event| &*event.table).chain([&*write.table]);
             for name in
                 BTreeSet::from_iter(names).into_iter().filter_map(|it| schema.find_table(it))
@@ -164,6 +218,13 @@ impl<'a> Reads<'a> {
             for sql in list_queries(write, name.map(|name| &targets[name]), row_count) {
                 reads.add_query(index, text, &sql);
             }
+            match name {
+                Some(name) => reads.add_constraints(index, run, write, &targets[name])?,
+                None => {
+                    reads.trigger_context.may_have_failed |=
+                        schema.has_view(&write.table) && run.logged.events.is_empty()
+                }
+            }
             // An upsert selects the rows that it updates by a unique key.
             if let Some(name) = name.filter(|_| !write.upsert_clauses.is_empty()) {
                 for (column, _) in targets[name].unique_keys.iter().flatten() {
@@ -173,10 +234,129 @@ impl<'a> Reads<'a> {
             }
         }
         commit.log.script_queries.iter().for_each(|sql| reads.scan_named_tables(sql));
-        if !commit.log.is_complete || commit.log.has_untraced_read {
+        if !commit.log.is_complete
+            || commit.log.has_untraced_read
+            || may_have_fired_temporary_trigger(commit)
+        {
             reads.scan_accessed_tables();
         }
         Ok(reads)
+    }
+
+    /// Call it for each write, also of a trigger, before the first [`Self::add_trigger`].
+    pub fn observe_write(&mut self, write: &WriteStatement) {
+        let (context, has_trigger) =
+            (&mut self.trigger_context, self.commit.schema.has_trigger(&write.table));
+        context.inherits_ignore |= has_trigger && write.is_ignoring;
+        context.inherits_replace |= has_trigger && write.is_replace;
+        context
+            .deleted_table_names
+            .extend((write.verb == Verb::Delete).then(|| write.table.clone()));
+    }
+
+    fn load_foreign_keys(&mut self) -> Result<&[ForeignKey]> {
+        if self.foreign_keys.is_none() && self.commit.enforces_foreign_keys {
+            self.foreign_keys = Some(read_foreign_keys(self.commit.replica)?);
+        }
+        Ok(self.foreign_keys.as_deref().unwrap_or_default())
+    }
+
+    /// Returns whether `sql` had a row before statement `index`, if the base shows that.
+    fn probe_query(&self, index: usize, text: &BoundSql, sql: &str) -> Option<bool> {
+        let (names, table_names) = self.commit.schema.resolve_names(sql);
+        let mut ranges = table_names.iter().filter_map(|name| self.write_ranges.get(name));
+        if ranges.any(|[first, _]| *first < index) || !self.is_repeatable(&names, sql) {
+            return None;
+        }
+        let query =
+            text.bind_parameters(&self.commit.rename_schemas(sql), Parameter::get_key_value)?;
+        let query = self.run_query(&query, self.known_queries.len() + 1)?;
+        Some(!query.statement.expect?.result?.sample?.rows.is_empty())
+    }
+
+    /// Adds the reads of the constraints that may have rejected a row of `run`, which is statement `index`.
+    fn add_constraints(
+        &mut self,
+        index: usize,
+        run: &StatementRun,
+        write: &WriteStatement,
+        target: &Target,
+    ) -> Result<()> {
+        let text = &run.logged.text;
+        // SQLite reports the same for a statement that fails and for one that matches no row.
+        let may_have_failed = run.logged.row_count == Some(0) || has_keyword(&text.sql, &["fail"]);
+        let mut queries = Vec::new();
+        if write.verb == Verb::Insert {
+            let mut collisions = (target.unique_keys.iter())
+                .filter_map(|key| build_collision_query(write, &target.table, key));
+            let is_single_row = write.list_value_rows().is_some_and(|rows| rows.len() == 1);
+            // Such a collision is compared already, and suffices to reject the row.
+            if !may_have_failed
+                || (is_single_row
+                    && !(write.is_replace || target.may_replace_rows)
+                    && write.assignments.is_empty()
+                    && collisions.any(|sql| self.probe_query(index, text, &sql) == Some(true)))
+            {
+                return Ok(());
+            }
+        } else if (may_have_failed || write.is_ignoring || target.may_skip_rows)
+            && self.probe_query(index, text, &format_row_query(write, "1")) != Some(false)
+        {
+            queries = list_skipped_row_queries(write, target);
+        } else {
+            return Ok(());
+        }
+        if may_have_failed {
+            self.trigger_context.may_have_failed |= self.commit.schema.has_trigger(&write.table);
+            queries.extend(list_foreign_key_queries(write, target, self.load_foreign_keys()?));
+        }
+        queries.iter().for_each(|sql| self.add_query(index, text, sql));
+        Ok(())
+    }
+
+    /// Adds the constraints of `write`, a statement of a trigger, and the cells to which it may have
+    /// assigned their current values without an event.
+    fn add_unconfirmed_write(
+        &mut self,
+        write: &WriteStatement,
+        target: &Target,
+        has_matched: bool,
+    ) -> Result<()> {
+        let context = &self.trigger_context;
+        let has_events =
+            has_matched || (context.has_update_hook && target.table.get_rowid_name().is_some());
+        let may_replace_row = write.verb == Verb::Insert
+            && (write.is_replace
+                || target.may_replace_rows
+                || context.inherits_replace
+                || context.deleted_table_names.contains(&write.table));
+        let columns =
+            write.assignments.iter().map(|it| &*it.0).chain(may_replace_row.then_some("*"));
+        if let Some(name) = self.commit.schema.find_table(&write.table).filter(|_| !has_events) {
+            columns.for_each(|it| self.scanned_columns.entry(name).or_default().add_name(it));
+        }
+        let mut queries = Vec::new();
+        if write.verb != Verb::Insert && self.may_reject_row(write, target) {
+            queries = list_skipped_row_queries(write, target);
+        }
+        if self.trigger_context.may_have_failed {
+            queries.extend(list_foreign_key_queries(write, target, self.load_foreign_keys()?));
+        }
+        queries.iter().for_each(|query| self.scan_named_tables(query));
+        Ok(())
+    }
+
+    /// Returns whether a constraint may have rejected a row of `write`, a statement of a trigger.
+    fn may_reject_row(&self, write: &WriteStatement, target: &Target) -> bool {
+        let TriggerContext { inherits_ignore, may_have_failed, .. } = self.trigger_context;
+        write.is_ignoring || target.may_skip_rows || inherits_ignore || may_have_failed
+    }
+
+    /// Returns whether a script can repeat the query `sql`, whose words are `names`.
+    fn is_repeatable(&self, names: &Names, sql: &str) -> bool {
+        !["random", "randomblob"].iter().any(|name| names.has_name(name))
+            && self.commit.overrides.find_call(sql).is_ok_and(|name| name.is_none())
+            && self.known_queries.len() < MAX_QUERY_COUNT
     }
 
     /// Adds the reads of a trigger of `table_name`. `statements` are its WHEN clause and its body,
@@ -203,10 +383,12 @@ impl<'a> Reads<'a> {
             let mut may_skip_row = (write.verb != Verb::Insert && !has_matched(&write.table))
                 || write.is_ignoring
                 || has_keyword(write.upsert_clauses, &["where", "nothing"]);
-            if let Some((name, Target { table, unique_keys })) =
+            if let Some((name, target @ Target { table, unique_keys, .. })) =
                 schema.find_table(&write.table).zip(target.as_ref())
             {
                 self.row_columns.entry(name).or_default().add_sql(sql);
+                self.add_unconfirmed_write(&write, target, has_matched(&write.table))?;
+                may_skip_row |= self.may_reject_row(&write, target);
                 let is_key = |name: &String| {
                     unique_keys.iter().flatten().any(|it| it.0.eq_ignore_ascii_case(name))
                 };
@@ -264,9 +446,7 @@ impl<'a> Reads<'a> {
         if table_names.is_empty() && !reads_metadata(&names) {
             return;
         }
-        let is_repeatable = !["random", "randomblob"].iter().any(|name| names.has_name(name))
-            && commit.overrides.find_call(sql).is_ok_and(|name| name.is_none())
-            && self.known_queries.len() < MAX_QUERY_COUNT;
+        let is_repeatable = self.is_repeatable(&names, sql);
         let query = text.bind_parameters(&commit.rename_schemas(sql), Parameter::get_exact_value);
         let Some(mut query) = query.filter(|_| is_repeatable) else {
             return self.scan_named_tables(sql);

@@ -77,14 +77,9 @@ fn has_inexact_selection(run: &StatementRun, tables: &[(Table, TreeChanges)]) ->
     };
     let mut clauses = list_key_values().unwrap_or(vec![write.source, write.upsert_clauses]);
     clauses.extend([write.with_clause, write.joined_tables, write.condition, write.limit_clause]);
-    // better-sqlite3 binds an integer as a REAL, of which the trace has 15 digits.
-    let get_value = |parameter: &Parameter| match parameter {
-        Parameter::Rounded(real) if real.fract() == 0.0 && real.abs() < 1e15 => {
-            Some(Value::Real(*real))
-        }
-        _ => parameter.get_exact_value(),
-    };
-    clauses.iter().any(|sql| run.logged.text.bind_parameters(sql, get_value).is_none())
+    clauses
+        .iter()
+        .any(|sql| run.logged.text.bind_parameters(sql, Parameter::get_key_value).is_none())
 }
 
 /// Replaces or completes the events of `run` from `changes`, its recording, if that has as many rows.

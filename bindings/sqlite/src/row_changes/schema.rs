@@ -13,8 +13,8 @@ const SHADOW_SUFFIXES: [&str; 11] = [
 ];
 
 const SCHEMA_SQL: &str = "
-    SELECT 'table', 'sqlite_schema', 1, NULL
-    UNION ALL SELECT type, tbl_name, rootpage, iif(ifnull(rootpage, 0) = 0, sql, NULL)
+    SELECT 'table', 'sqlite_schema', 1, NULL, NULL
+    UNION ALL SELECT type, tbl_name, rootpage, iif(ifnull(rootpage, 0) = 0, sql, NULL), name
     FROM sqlite_schema";
 
 #[derive(Default)]
@@ -28,6 +28,7 @@ pub struct Schema {
     views: Vec<(String, String)>,
     /// The table and the SQL of each trigger.
     pub triggers: Vec<(String, String)>,
+    pub trigger_names: Vec<String>,
     /// The application's tables that the connection may have read.
     pub accessed_table_names: Vec<String>,
 }
@@ -37,7 +38,7 @@ impl Schema {
     pub fn read(replica: &Replica, read_pages: &PageSet) -> Result<Self> {
         let mut schema = Self::default();
         for row in replica.query(SCHEMA_SQL, &[])?.rows.rows {
-            let [Value::Text(kind), Value::Text(name), root, sql] = &row[..] else {
+            let [Value::Text(kind), Value::Text(name), root, sql, own_name] = &row[..] else {
                 bail!(Corrupt, "sqlite_schema has the malformed row {row:?}");
             };
             let sql = match sql {
@@ -54,7 +55,12 @@ impl Schema {
             }
             match (&**kind, root) {
                 ("view", _) => schema.views.push((name.clone(), sql)),
-                ("trigger", _) => schema.triggers.push((name.clone(), sql)),
+                ("trigger", _) => {
+                    schema.triggers.push((name.clone(), sql));
+                    if let Value::Text(own_name) = own_name {
+                        schema.trigger_names.push(own_name.clone());
+                    }
+                }
                 ("index", Value::Integer(root)) => schema.index_roots.push(*root as u32),
                 (_, Value::Integer(root @ 1..)) => {
                     schema.table_names.push(name.clone());
@@ -93,6 +99,10 @@ impl Schema {
     pub fn find_table(&self, name: &str) -> Option<&str> {
         let name = self.table_names.iter().find(|other| other.eq_ignore_ascii_case(name))?;
         (!self.is_internal_table(name)).then_some(name)
+    }
+
+    pub fn has_trigger(&self, table_name: &str) -> bool {
+        self.triggers.iter().any(|(name, _)| name.eq_ignore_ascii_case(table_name))
     }
 
     pub fn has_view(&self, name: &str) -> bool {

@@ -44,6 +44,7 @@ fn add_trigger_reads(
             let (names, statements) = split_trigger(sql);
             for write in statements.iter().filter_map(|sql| WriteStatement::parse(sql)) {
                 changes.extend(iterate_change_kinds(&write).map(|it| (it.0.to_owned(), it.1)));
+                reads.observe_write(&write);
                 targets.push((write.table, table, keyword));
             }
             fired.push((table, names, statements));
