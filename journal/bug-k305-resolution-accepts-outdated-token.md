@@ -1,11 +1,24 @@
-# K305: resolution accepts outdated token
+# K305: a resolution commits a later write that read the replaced value
 
-Status: open
+Status: fixed
 
-Found by a model tester of the clients. `KeepTheirs` or `Values` commits a later write whose read token showed the discarded value.
+## Found by
+A model tester of the clients.
 
+## Symptom
+A device claimed a job, read that it was the owner, and completed the job on that read token. After `KeepTheirs` for the owner, the
+other device's job was completed (W5, P8.1). The same happened with a SELECT, a WHERE clause or a subquery in the later write.
 
-- Promise: W5, P8.1. A device claims a job, reads owner = me, and completes it on that token. After 'theirs', the other device's job is completed. The listing shows only the owner column; after discard_write the same write is refused. It also happens with a SELECT or subquery in a later checked write, and with a subquery in a later extension COMMIT (probe6.py, probe3.py). rust-client.md says that other changes are kept, so this may be intended, but W5 has no such limit.
-- Cause: crates/replica/src/conflict/rebase/comparison.rs rebase_read_token records the token again under the choice. The listing is computed with KeepMine, where that read is unchanged, so it has no Read row. rebase.rs rebase_script accepts unlisted Read rows whenever was_listed. Suggested: a write with a Read difference that the listing lacks keeps its expectations, and so gets its own conflict.
+## Cause
+The listing keeps mine, so that read had no difference there. The resolution recorded it again without comparing it with the listing.
 
-Its test, and any candidate fix, are in the patches of `unmerged/`.
+## Fix
+A later write with a changed read that the listing lacks keeps its expectations, and so gets a conflict of its own. The choice is
+still applied to it and to the writes after it. A write that only stores chosen values is exempt.
+
+## Cost
+`KeepTheirs` or `Values` can be followed by a second conflict, with `Read` rows. Two tests asserted the old behavior, and now
+resolve that conflict before they compare the same final rows.
+
+## Tests
+`clients/keep_theirs_commits_write_on_outdated_token`, and `later_write_that_read_a_replaced_value_has_its_own_conflict`.

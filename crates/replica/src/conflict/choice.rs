@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::script::Value;
+use lazypage_core::script::{RowChange, RowChangeKind, Value};
 
 use super::{
     Resolution, RowCause, RowConflict, compute_cell_hash, encode_row_key,
     listing::{FailedWrite, Listing},
     recording::Recording,
+    rewrite::is_query,
     transitions::{Transition, merge_listed_changes},
 };
 
@@ -100,6 +101,23 @@ impl<'a> Choice<'a> {
     ) -> Option<&'a Value> {
         let (row, resolution) = self.find_assigned_row(table, key)?;
         resolution.choose_value(row, row.find_column(name)?)
+    }
+
+    /// Returns whether it keeps or supplies each value that `recording` assigns, and that is all that
+    /// `recording` changes.
+    pub fn chooses_all_values(&self, recording: &Recording) -> bool {
+        let is_chosen = |RowChange { table, key, kind, columns, .. }: &RowChange| {
+            *kind == RowChangeKind::Update
+                && columns.iter().all(|it| self.find_chosen_value(table, key, &it.0).is_some())
+        };
+        recording.statements.iter().zip(&recording.script.statements).all(
+            |(recorded, statement)| {
+                is_query(statement)
+                    || (recorded.is_pinnable
+                        && !recorded.changes.is_empty()
+                        && recorded.iterate_primary().all(is_chosen))
+            },
+        )
     }
 
     /// Returns whether it keeps another device's value of the column `name`.

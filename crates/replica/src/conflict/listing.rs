@@ -69,6 +69,24 @@ pub(super) struct Listing {
     pub restorable_keys: BTreeSet<Vec<u8>>,
     /// See [`RebasedWrite::destroyed_cells`].
     pub destroyed_cells: BTreeSet<u64>,
+    /// The changed reads of all writes, by [`encode_read_cells`].
+    read_cells: BTreeSet<Vec<u8>>,
+}
+
+/// Encodes each [`RowCause::Read`] row of `rows` of the write `id`, and each of its current values.
+fn encode_read_cells(id: TransactionId, rows: &[RowConflict]) -> impl Iterator<Item = Vec<u8>> {
+    rows.iter().filter(|row| row.cause == RowCause::Read).flat_map(move |row| {
+        let identity = (id, &row.table, &row.key, row.is_deleted_by_them, row.is_inserted_by_them);
+        let cells = row.columns.iter().map(|column| Some((&column.name, &column.theirs)));
+        cells.chain([None]).map(move |cell| encode_value(&(identity, cell)))
+    })
+}
+
+impl Listing {
+    /// Returns whether it has shown each changed read in `rows` for the write `id`.
+    pub fn contains_reads(&self, id: TransactionId, rows: &[RowConflict]) -> bool {
+        encode_read_cells(id, rows).all(|cell| self.read_cells.contains(&cell))
+    }
 }
 
 impl ReplicaState {
@@ -298,7 +316,9 @@ fn describe_conflict(
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
     let (mut destroyed_cells, mut restorable_keys) = (BTreeSet::new(), BTreeSet::new());
     let lacks_pages = rebased_writes.iter().any(|rebased| rebased.lacks_pages);
+    let mut read_cells = BTreeSet::new();
     for (write, rebased) in writes.iter().zip(rebased_writes) {
+        read_cells.extend(encode_read_cells(write.id, &rebased.rows));
         destroyed_cells.extend(rebased.destroyed_cells);
         let restorable = rebased.edited_rows.iter().filter(|edited| edited.can_be_restored);
         restorable_keys.extend(restorable.map(|edited| edited.row.encode_identity()));
@@ -331,7 +351,7 @@ fn describe_conflict(
         rows,
         blocked_ids: ids[1..].to_vec(),
     };
-    Ok(Listing { conflict, run_ids, differing_ids, restorable_keys, destroyed_cells })
+    Ok(Listing { conflict, run_ids, differing_ids, restorable_keys, destroyed_cells, read_cells })
 }
 
 /// Rebases `writes` as one conflict, and describes it.

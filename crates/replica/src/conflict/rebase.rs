@@ -66,6 +66,17 @@ pub(super) struct RebasedWrite {
 }
 
 impl RebasedWrite {
+    /// Replaces the write by `original` with `plan` applied, which is listed again with `error`.
+    fn set_failure(&mut self, plan: Plan, original: &Recording, error: Error) {
+        let mut script = plan.rewrite_script(original).script;
+        let details = &mut script.write_set.details;
+        details.unproven_rows = self.list_unproven_rows();
+        if let Replacement::Script(recorded, _) = &self.replacement {
+            details.unshown_cells.clone_from(&recorded.write_set.details.unshown_cells);
+        }
+        self.replacement = Replacement::Failure(Box::new(script), error);
+    }
+
     /// Returns the value for `unproven_rows` of its replacement's write set.
     fn list_unproven_rows(&self) -> Vec<u64> {
         sort_keys(
@@ -367,11 +378,24 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 }
             }
         });
+        let has_expectations =
+            !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();
         let error = match result.map_err(|error| planner.restore_first_failure(error)) {
             Ok(history) => {
                 if !matches!(rebased.replacement, Replacement::Nothing) {
                     check_dependent_rows()?;
                     self.apply_last_write()?;
+                    // It gets a conflict of its own. The later writes are resolved on top of it.
+                    if self.has_unlisted_read(write, original, rebased) {
+                        let error = error!(
+                            Conflict,
+                            "the write has read a value that the resolution of an earlier write has replaced"
+                        );
+                        match has_expectations && planner.plan.keeps_recorded_changes() {
+                            true => rebased.replacement = Replacement::Retry,
+                            false => rebased.set_failure(planner.plan, original, error),
+                        }
+                    }
                 }
                 self.history.append_history(history);
                 for EditedRow { row, new_key, .. } in &rebased.edited_rows {
@@ -399,8 +423,6 @@ impl<'a, 'b> Rebase<'a, 'b> {
         rebased.rows.truncate(assigned_count);
         rebased.lacks_pages = is_page_miss(&error);
         (rebased.digests, rebased.destroyed_cells, rebased.replacement) = Default::default();
-        let has_expectations =
-            !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();
         // Its SQL runs, but not with the values that it had on the device. Force would apply it.
         let fails_by_pinning = !planner.original_runs.is_empty()
             && error.kind == ErrorKind::SqlError
@@ -419,10 +441,23 @@ impl<'a, 'b> Rebase<'a, 'b> {
             return Err(if is_page_miss(&error) { error } else { refusal.with_transaction_id(id) });
         }
         check_dependent_rows()?;
-        let mut script = planner.plan.rewrite_script(original).script;
-        script.write_set.details.unproven_rows = rebased.list_unproven_rows();
-        rebased.replacement = Replacement::Failure(Box::new(script), error);
+        rebased.set_failure(planner.plan, original, error);
         Ok(())
+    }
+
+    /// Returns whether the choice for an earlier write may have changed what `write` reads. The
+    /// listing has kept mine, and so lacks that difference.
+    fn has_unlisted_read(
+        &self,
+        write: &FailedWrite,
+        original: &Recording,
+        rebased: &RebasedWrite,
+    ) -> bool {
+        self.choice.is_some_and(|choice @ Choice { listing, .. }| {
+            write.id != listing.conflict.transaction_id
+                && !listing.contains_reads(write.id, &rebased.rows)
+                && !choice.chooses_all_values(original)
+        })
     }
 }
 

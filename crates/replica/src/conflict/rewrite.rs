@@ -160,6 +160,14 @@ impl Plan {
         !self.rows.is_empty() || !self.forms.is_empty()
     }
 
+    /// Returns whether it has neither a conflicting row nor an omitted change.
+    pub fn keeps_recorded_changes(&self) -> bool {
+        self.rows.is_empty()
+            && self.dropped_changes.is_empty()
+            && self.dropped_cells.is_empty()
+            && self.forms.values().all(|form| *form != Form::Dropped)
+    }
+
     /// Returns the part of the primary `change` that the resolution keeps, from the current values.
     fn resolve_change(&mut self, change: &RowChange) -> Option<RowChange> {
         let mut change =

@@ -335,3 +335,66 @@ fn discard_keeps_the_other_changes_of_a_later_edit_of_its_inserted_row() {
         &[(KeepTheirs, Some("kept0"))],
     );
 }
+
+#[test]
+fn later_write_that_read_a_replaced_value_has_its_own_conflict() {
+    const STATUS_SQL: &str = "SELECT id, status FROM job WHERE id = 1";
+    const UPDATE_SQL: &str = "UPDATE job SET hours = 4 WHERE id = 1";
+    let writes = [
+        (UPDATE_SQL.to_owned(), WriteMode::Checked, true),
+        (UPDATE_SQL.to_owned(), WriteMode::Script, true),
+        (UPDATE_SQL.to_owned(), WriteMode::Strict, true),
+        (format!("{STATUS_SQL}; {UPDATE_SQL}"), WriteMode::Checked, false),
+        (format!("{UPDATE_SQL} AND status = 'mine'"), WriteMode::Checked, false),
+        (UPDATE_SQL.replace('4', "length(status)"), WriteMode::Checked, false),
+        (UPDATE_SQL.replace('4', "4, status = 'done'"), WriteMode::Checked, true),
+        (UPDATE_SQL.replace('4', "4, status = 'done'"), WriteMode::Script, true),
+    ];
+    let merged = Resolution::Values(vec![("status".into(), "review".into())]);
+    for write @ (sql, mode, has_token) in &writes {
+        for (first, second, status, hours) in [
+            (KeepTheirs, KeepTheirs, "theirs", 0),
+            (KeepTheirs, KeepMine, "theirs", 4),
+            (merged.clone(), KeepTheirs, "review", 0),
+            (merged.clone(), KeepMine, "review", 4),
+        ] {
+            let context = format!("{write:?}, {first:?}, {second:?}");
+            let volume = Volume::create(SCHEMA_SQL);
+            let device = volume.create_device().download_all();
+            let first_mode = if *mode == WriteMode::Strict { *mode } else { WriteMode::Checked };
+            device.queue_sql("UPDATE job SET status = 'mine' WHERE id = 1", first_mode);
+            let based_on = has_token.then(|| device.query(STATUS_SQL, &[]).unwrap().read_token);
+            let options = WriteOptions {
+                based_on,
+                requires_earlier_writes: !has_token,
+                ..create_options(*mode)
+            };
+            drop(device.queue_script(&lazypage_client::parse_script(sql, &[]), &options).unwrap());
+            device.queue_sql("UPDATE job SET status = 'last' WHERE id = 1", WriteMode::Checked);
+            volume.commit_sql("UPDATE job SET status = 'theirs' WHERE id = 1");
+            device.sync().unwrap();
+
+            device.resolve_conflict(&get_only_conflict(&device).token, &first).unwrap();
+            assert_ne!(device.sync().unwrap().refused, [], "{context}");
+            assert_eq!(volume.read_verified(JOB_SQL), format!("{status},0,").into(), "{context}");
+            resolve_and_sync(&device, &second);
+            let expected = format!("{status},{hours},");
+            assert_eq!(volume.read_verified(JOB_SQL), expected.into(), "{context}");
+        }
+    }
+}
+
+#[test]
+fn later_write_that_stores_only_chosen_values_has_no_further_conflict() {
+    let edits = [
+        "UPDATE job SET status = 'mine' WHERE id = 1",
+        "SELECT status FROM job WHERE id = 1; UPDATE job SET status = 'last' WHERE id = 1",
+    ];
+    let merged = Resolution::Values(vec![("status".into(), "review".into())]);
+    check_results(
+        (SCHEMA_SQL, WriteMode::Checked),
+        (&edits, "UPDATE job SET status = 'theirs' WHERE id = 1"),
+        JOB_SQL,
+        &[(KeepTheirs, Some("theirs,0,")), (merged, Some("review,0,"))],
+    );
+}

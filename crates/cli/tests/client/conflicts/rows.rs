@@ -209,7 +209,17 @@ fn edits_after_reads_of_a_list_are_one_conflict() {
         ];
         assert_eq!(format_rows(&conflict), expected_rows);
         assert_eq!(conflict.blocked_ids.len(), 11);
-        resolve_and_sync(&device, &resolution);
+        if resolution != Resolution::KeepMine {
+            // The later edits are based on lists that showed the replaced statuses.
+            device.resolve_conflict(&conflict.token, &resolution).unwrap();
+            device.sync().unwrap();
+            let rows = get_only_conflict(&device).rows;
+            assert!(
+                !rows.is_empty() && rows.iter().all(|it| it.cause == RowCause::Read),
+                "{rows:?}"
+            );
+        }
+        resolve_and_sync(&device, &Resolution::KeepMine);
         assert_eq!(volume.read_verified(STATUS_SQL), expected.into(), "{resolution:?}");
     }
 }
@@ -246,7 +256,11 @@ fn write_that_read_a_refused_edit_is_in_its_conflict() {
         format_rows(&get_only_conflict(&device)),
         ["assigned job(1) status:'open'/'done'/'x'"]
     );
-    resolve_and_sync(&device, &Resolution::KeepTheirs);
+    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepTheirs).unwrap();
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified(STATUS_SQL), "x,open,open".into());
+    assert_eq!(format_rows(&get_only_conflict(&device)), ["read job(1) status:'done'/'done'/'x'"]);
+    resolve_and_sync(&device, &Resolution::KeepMine);
     assert_eq!(volume.read_verified(STATUS_SQL), "x,next,open".into());
 }
 
