@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::{
-    Error, Result, bail,
+    Error, ErrorKind, Result, bail,
     script::{
         ChangeSource, ReadToken, RowChange, RowChangeKind, RowidSource, Script, Statement,
         tokens::tokenize,
@@ -140,6 +140,11 @@ impl<'a> Planner<'a> {
         first
     }
 
+    /// Returns whether a statement that failed on the device has had another outcome.
+    pub fn has_changed_failure(&self) -> bool {
+        self.first_failure.as_ref().is_some_and(|(error, _)| error.kind == ErrorKind::Conflict)
+    }
+
     /// Runs the write with the read token `based_on`. Returns `None` if no write is left.
     pub fn run_write(
         &mut self,
@@ -213,6 +218,7 @@ impl<'a> Planner<'a> {
             && run.old_changes.is_pinnable
             && !(deviation.is_empty() && run.has_primary_changes())
             && !run.is_table_copy()
+            && deviation.find_restored_rows(run, self.choice).is_none()
         {
             let collisions = deviation.resembles_upsert().then(|| deviation.list_missing_inserts());
             self.original_runs

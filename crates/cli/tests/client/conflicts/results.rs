@@ -398,3 +398,77 @@ fn later_write_that_stores_only_chosen_values_has_no_further_conflict() {
         &[(KeepTheirs, Some("theirs,0,")), (merged, Some("review,0,"))],
     );
 }
+
+#[test]
+fn ignored_insert_of_a_deleted_row_is_listed_and_restored() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE);
+         INSERT INTO tag (name) VALUES ('a'); INSERT INTO setting VALUES ('a', 1)"
+    );
+    for mode in [WriteMode::Checked, WriteMode::Strict] {
+        for (table, insert_sql, mine, theirs) in [
+            ("tag", "INSERT OR IGNORE INTO tag (name) VALUES ('a')", "done a", "x "),
+            (
+                "tag",
+                "INSERT OR IGNORE INTO tag (name) VALUES ('b'), ((SELECT 'a'))",
+                "done ab",
+                "x b",
+            ),
+            (
+                "setting",
+                "INSERT INTO setting VALUES ('a', 2) ON CONFLICT DO NOTHING",
+                "done a",
+                "x ",
+            ),
+        ] {
+            let edit = format!("UPDATE job SET status = 'done' WHERE id = 1; {insert_sql}");
+            let query = format!(
+                "SELECT concat(status, ' ', (SELECT group_concat(name, '' ORDER BY name) FROM {table})) FROM job WHERE id = 1"
+            );
+            let rival_sql = format!("DELETE FROM {table}");
+            let (volume, device) = run_race(&schema_sql, mode, &[&edit], &rival_sql);
+            let [row] = get_only_conflict(&device).rows.try_into().unwrap();
+            assert!(row.table == table && row.is_deleted_by_them, "{row:?}");
+            assert_eq!(row.columns[0].mine, "a".into());
+            resolve_and_sync(&device, &KeepMine);
+            assert_eq!(volume.read_verified(&query), mine.into());
+            check_results(
+                (&schema_sql, mode),
+                (&[&edit], &format!("{rival_sql}; UPDATE job SET status = 'x'")),
+                &query,
+                &[(KeepMine, Some(mine)), (KeepTheirs, Some(theirs))],
+            );
+        }
+    }
+}
+
+#[test]
+fn insert_whose_query_matches_another_row_is_listed() {
+    for mode in [WriteMode::Checked, WriteMode::Strict] {
+        let edit = "UPDATE job SET hours = 1 WHERE id = 1; INSERT INTO event (job_id) SELECT id FROM job WHERE status = 'done'";
+        let (volume, device) =
+            run_race(SCHEMA_SQL, mode, &[edit], "UPDATE job SET status = 'done' WHERE id = 2");
+        let [row] = get_only_conflict(&device).rows.try_into().unwrap();
+        assert_eq!((&*row.table, row.cause), ("event", lazypage_client::RowCause::Read));
+        resolve_and_sync(&device, &KeepMine);
+        assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 0.into());
+    }
+}
+
+#[test]
+fn caught_failure_that_no_longer_occurs_is_listed() {
+    for mode in [WriteMode::Checked, WriteMode::Strict] {
+        let volume = Volume::create(SCHEMA_SQL);
+        let device = volume.create_device().download_all();
+        device.set_offline(true);
+        let mut transaction = device.begin_write(&create_options(mode)).unwrap();
+        transaction.execute("INSERT INTO job (id) VALUES (2)", &[]).unwrap_err();
+        transaction.execute("UPDATE job SET hours = 1 WHERE id = 1", &[]).unwrap();
+        drop(transaction.submit().unwrap());
+        volume.commit_sql("DELETE FROM job WHERE id = 2");
+        device.set_offline(false);
+        device.sync().unwrap();
+        let [row] = get_only_conflict(&device).rows.try_into().unwrap();
+        assert_eq!(row.cause, lazypage_client::RowCause::Read);
+    }
+}

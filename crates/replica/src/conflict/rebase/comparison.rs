@@ -150,7 +150,7 @@ impl Rebase<'_, '_> {
                 run.iterate_new_changes().any(|it| moved.stores_unused_rowid(it));
             moved.add_statement(&run);
             let deviation = &Deviation::find(&run, &moved);
-            let differences = compare_changes(self.scratch, &run, &unshown_cells)?;
+            let mut differences = compare_changes(self.scratch, &run, &unshown_cells)?;
             if let Some(choice) = self.choice {
                 let (write_id, differences) = (write.id, &differences);
                 ResolvedStatement {
@@ -172,6 +172,9 @@ impl Rebase<'_, '_> {
             history.add_written(&differences.transitions[1]);
             if run.rewriting.form == Form::Pinned {
                 describe_pinned_statement(planner, &run, deviation, rebased);
+            } else if let Some(rows) = deviation.find_restored_rows(&run, self.choice) {
+                rebased.rows.extend(rows);
+                differences.harmless.clear();
             }
             let new = &mut recorded.statements[run.rewriting.indexes.clone()];
             is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
@@ -260,6 +263,11 @@ fn describe_pinned_statement(
     let rows = planner.original_runs.get(&run.index).into_iter().flat_map(|it| &it.rows);
     let rows = rows.filter(|(ordinal, _)| ordinal.is_none_or(|it| !missing.contains(&it)));
     rebased.rows.extend(rows.map(|(_, row)| row.clone()));
+    if planner.has_changed_failure()
+        && run.old.expect.as_ref().is_some_and(|it| it.error_code.is_some())
+    {
+        rebased.rows.push(RowConflict::new("", Vec::new(), RowCause::Read));
+    }
     for change in deviation.missing.iter().filter(|change| change.kind != RowChangeKind::Delete) {
         rebased.rows.push(match change.kind {
             RowChangeKind::Update => RowConflict {
