@@ -65,7 +65,8 @@ pub(super) struct Listing {
     pub run_ids: BTreeSet<TransactionId>,
     /// The writes that have a row in the conflict.
     pub differing_ids: BTreeSet<TransactionId>,
-    /// The keys of the absent rows that the writes insert.
+    /// The keys of the absent rows that the writes insert. An update of an absent row is left out, so
+    /// that insert must be in the same write, or in a later one that has run.
     pub restorable_keys: BTreeSet<Vec<u8>>,
     /// See [`RebasedWrite::destroyed_cells`].
     pub destroyed_cells: BTreeSet<u64>,
@@ -316,12 +317,19 @@ fn describe_conflict(
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
     let (mut destroyed_cells, mut restorable_keys) = (BTreeSet::new(), BTreeSet::new());
     let lacks_pages = rebased_writes.iter().any(|rebased| rebased.lacks_pages);
-    let mut read_cells = BTreeSet::new();
+    let (mut read_cells, mut unrestored_keys) = (BTreeSet::new(), BTreeSet::new());
     for (write, rebased) in writes.iter().zip(rebased_writes) {
         read_cells.extend(encode_read_cells(write.id, &rebased.rows));
         destroyed_cells.extend(rebased.destroyed_cells);
-        let restorable = rebased.edited_rows.iter().filter(|edited| edited.can_be_restored);
-        restorable_keys.extend(restorable.map(|edited| edited.row.encode_identity()));
+        for edited in rebased.edited_rows.iter().filter(|edited| !edited.exists) {
+            let identity = edited.row.encode_identity();
+            if edited.can_be_restored && (rebased.has_run || !unrestored_keys.contains(&identity)) {
+                restorable_keys.insert(identity);
+            } else if !edited.row.is_deleted_by_me {
+                restorable_keys.remove(&identity);
+                unrestored_keys.insert(identity);
+            }
+        }
         run_ids.extend(rebased.has_run.then_some(write.id));
         differing_ids.extend((!rebased.rows.is_empty()).then_some(write.id));
         rebased.rows.into_iter().for_each(|row| merged.add_row(row));

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lazypage_client::{
-    ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, TransactionId,
+    ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, Script, TransactionId,
     WriteConflict, WriteState,
 };
+use lazypage_core::script::{RowChange, RowChangeKind};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Application;
@@ -30,6 +31,32 @@ fn has_unrelated_insert(write: &Write, conflict: &WriteConflict) -> bool {
         && write.local_changes.iter().flatten().any(|((table, _), (old, _))| {
             old.is_none() && ["part", "memo"].contains(table) && is_unrelated(table)
         })
+}
+
+/// Returns whether keeping mine may leave nothing of `script`: its recording has changed nothing, or
+/// only rows that both devices have inserted or deleted, and that one of `later_scripts` writes anew.
+fn has_no_remaining_change(
+    script: &Script,
+    later_scripts: &[Option<&Script>],
+    conflict: &WriteConflict,
+) -> bool {
+    let is_superseded = |RowChange { table, key, kind, .. }: &RowChange| {
+        let later_changes = later_scripts.iter().flatten().flat_map(|it| &it.write_set.row_changes);
+        let mut later_changes = later_changes.filter(|it| (&it.table, &it.key) == (table, key));
+        let is_same_row = |row: &&RowConflict| {
+            (row.cause, &row.table, &row.key) == (RowCause::Assigned, table, key)
+        };
+        conflict.rows.iter().find(is_same_row).is_some_and(|row| match kind {
+            RowChangeKind::Insert => row.is_inserted_by_them && later_changes.next().is_some(),
+            _ => row.is_deleted_by_them && later_changes.any(|it| it.kind == RowChangeKind::Insert),
+        })
+    };
+    (0..).zip(&script.statements).all(|(index, statement)| {
+        let changes = script.write_set.row_changes.iter().filter(|it| it.statement_index == index);
+        // A failed statement lists the changes that SQLite has undone.
+        statement.expect.as_ref().is_some_and(|it| it.tables.is_empty() || it.error_code.is_some())
+            || (changes.clone().next().is_some() && changes.clone().all(is_superseded))
+    })
 }
 
 impl<M: Machine> Application<M> {
@@ -139,6 +166,12 @@ impl<M: Machine> Application<M> {
             self.workload.log.lock().listed_conflicts.extend(rows.map(|row| (lsn, row)));
         }
         let conflict = &conflicts[0];
+        // A concurrent sync may have recorded and refused further writes.
+        let outbox = self.get_replica().list_outbox();
+        let ids =
+            Vec::from_iter([&conflict.transaction_id].into_iter().chain(&conflict.blocked_ids));
+        let find_script = |id| outbox.iter().find(|it| it.transaction_id == id)?.script.as_ref();
+        let scripts = Vec::from_iter(ids.iter().map(|id| find_script(**id)));
         let (resolution, row_resolutions) = self.draw_resolution(conflict);
         if self.random.random_ratio(1, 4) {
             // The user thinks, while other devices write.
@@ -170,22 +203,13 @@ impl<M: Machine> Application<M> {
             is_only_write: conflict.blocked_ids.is_empty(),
         };
         let mut log = self.workload.log.lock();
-        for id in conflict.blocked_ids.iter().chain([&conflict.transaction_id]) {
+        for (index, id) in ids.into_iter().enumerate() {
             let may_leave_nothing = may_leave_nothing
                 && !has_unrelated_insert(&log.writes[log.find_write_index(*id)], conflict);
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
-            // A resolution keeps what the recording changed, which may be nothing. A failed statement
-            // lists the changes that SQLite has undone.
-            let script =
-                outbox.iter().find(|it| it.transaction_id == *id).and_then(|it| it.script.as_ref());
-            let is_empty = script.is_some_and(|script| {
-                script.statements.iter().all(|it| {
-                    it.expect
-                        .as_ref()
-                        .is_some_and(|it| it.tables.is_empty() || it.error_code.is_some())
-                })
-            });
+            let is_empty = scripts[index]
+                .is_some_and(|it| has_no_remaining_change(it, &scripts[index + 1..], conflict));
             fate.may_be_dropped |= may_leave_nothing || is_empty || fate.is_shared;
             fate.resolutions.push(resolved.clone());
         }

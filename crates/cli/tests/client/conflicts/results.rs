@@ -472,3 +472,21 @@ fn caught_failure_that_no_longer_occurs_is_listed() {
         assert_eq!(row.cause, lazypage_client::RowCause::Read);
     }
 }
+
+#[test]
+fn update_of_a_deleted_row_is_left_out_only_for_a_later_insert_that_runs() {
+    let replace_sql = "REPLACE INTO setting VALUES ('a', 3)";
+    let failing_sql = format!("{replace_sql}; INSERT INTO event (job_id) VALUES (2)");
+    for (first_sql, second_sql, expected) in [
+        ("DELETE FROM setting WHERE value < 9", replace_sql, Some("3")),
+        ("UPDATE setting SET value = 2", replace_sql, Some("3")),
+        ("UPDATE setting SET value = 2", &failing_sql, None),
+    ] {
+        check_results(
+            (&format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 1)"), WriteMode::Checked),
+            (&[first_sql, second_sql], "DELETE FROM setting; DELETE FROM job WHERE id = 2"),
+            "SELECT group_concat(value) FROM setting",
+            &[(KeepMine, expected)],
+        );
+    }
+}
