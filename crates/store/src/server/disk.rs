@@ -363,7 +363,9 @@ impl Disk {
     ) -> Result<Membership> {
         let mut membership: Membership =
             self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default();
-        let addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
+        let mut addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
+        // The store's own address is saved first.
+        addresses.sort_by_key(|address| *address != own_entry.address);
         let previous: Option<Vec<String>> = self.read_optional_file(CONFIGURED_STORES_FILE)?;
         let is_previous = |address: &String| match &previous {
             Some(previous) => previous.contains(address),
@@ -372,7 +374,9 @@ impl Disk {
                 membership.0.is_empty() || membership.0.values().any(|it| it.address == *address)
             }
         };
-        if !is_previous(&own_entry.address) {
+        if !is_previous(&own_entry.address)
+            || previous.as_ref().is_some_and(|previous| previous.first() != addresses.first())
+        {
             if !addresses.iter().any(is_previous) {
                 membership.replace_addresses(configured_stores);
             } else if let Some(member) = membership.0.get_mut(&own_entry.name) {

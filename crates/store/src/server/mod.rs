@@ -59,6 +59,8 @@ pub struct StoreServer {
 struct Store {
     name: String,
     address: String,
+    /// A process corrects its address once, so that two with one name do not alternate forever.
+    address_correction: std::sync::Once,
     tuning: StoreTuning,
     disk: Disk,
     topology: Arc<Topology>,
@@ -99,6 +101,7 @@ impl StoreServer {
         let store = Arc::new(Store {
             name: config.name,
             address: own_entry.address.clone(),
+            address_correction: std::sync::Once::new(),
             tuning: config.tuning,
             disk,
             topology,
@@ -295,11 +298,23 @@ impl Store {
         }
     }
 
+    /// Replaces an address that this store has announced from another disk, as before a rollback.
+    fn correct_own_address(&self) {
+        let member = self.topology.get_membership().0.remove(&self.name);
+        if let Some(mut member) = member.filter(|it| it.version > 0 && it.address != self.address) {
+            self.address_correction.call_once(|| {
+                member.replace_address(self.address.clone());
+                self.topology.merge_membership(Membership([(self.name.clone(), member)].into()));
+            });
+        }
+    }
+
     fn handle_gossip(&self, mut membership: Membership) -> Reply {
         if let Some(member) = membership.0.get_mut(&self.name).filter(|it| it.address.is_empty()) {
             member.replace_address(self.address.clone());
         }
         self.topology.merge_membership(membership);
+        self.correct_own_address();
         let mut saved_membership = self.saved_membership.lock();
         let membership = self.topology.get_membership();
         if *saved_membership != membership {
