@@ -127,13 +127,15 @@ pub(crate) enum Operation {
 }
 
 impl Operation {
-    /// Returns whether the operation only grants or releases a device's access to snapshots.
-    pub fn changes_only_leases(&self) -> bool {
-        use VolumeOperation::{RegisterDevice, ReleaseLeases, TakeLease};
+    /// Returns whether the operation only retains or releases snapshots, by a lease or a name.
+    pub fn changes_only_retention(&self) -> bool {
+        use VolumeOperation::{CreateName, DeleteName, RegisterDevice, ReleaseLeases, TakeLease};
         matches!(
             self,
             Self::RevokeDevice(..)
                 | Self::ReplayableLease(..)
+                | Self::Deduplicated(_, _, CreateName { .. })
+                | Self::Volume(_, DeleteName(_))
                 | Self::Volume(_, TakeLease { .. } | ReleaseLeases(_) | RegisterDevice { .. })
         )
     }

@@ -162,7 +162,7 @@ impl Shard {
     ) -> impl Future<Output = Response> + use<> {
         let proposal = self.get_serving_term().and_then(|term| {
             self.check_log_size()?;
-            if !operation.changes_only_leases() {
+            if !operation.changes_only_retention() {
                 self.check_second_voter()?;
             }
             Ok(self.propose_in_term(term, operation))
