@@ -50,6 +50,32 @@ impl LogCopy {
             }
             _ => self.entries.iter().any(|entry| entry.log_id == log_id),
         };
-        (self.cursor == self.target && snapshot.is_none_or(has_entry)).then(|| self.entries.clone())
+        // The source may have purged its log since its report.
+        let follows_log = || self.previous.is_none_or(|previous| log.contains_log_id(previous));
+        (self.cursor == self.target && snapshot.map_or_else(follows_log, has_entry))
+            .then(|| self.entries.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::EntryPayload;
+    use crate::wal::Record;
+
+    #[test]
+    fn entries_after_a_gap_need_a_snapshot() {
+        let create_id = |index| LogId::new(1, index);
+        let create_entry = |index| Entry { log_id: create_id(index), payload: EntryPayload::Blank };
+        let mut log = GroupLog::default();
+        log.apply_record(Record::Append((0..=2).map(create_entry).collect()), 1);
+        for (previous, snapshot, expected) in
+            [(2, None, true), (5, None, false), (5, Some(5), true)]
+        {
+            let (cursor, entries) = (create_id(2), (previous + 1..=7).map(create_entry).collect());
+            let mut copy = LogCopy::new(2, create_id(7), cursor);
+            assert!(copy.add_page(Page { cursor, previous: Some(create_id(previous)), entries }));
+            assert_eq!(copy.get_entries(&log, snapshot.map(create_id)).is_some(), expected);
+        }
     }
 }
