@@ -135,6 +135,9 @@ pub struct OutboxEntry {
     /// Whether a run on the device that was to find its keys has failed.
     #[serde(with = "version2::added_field")]
     pub(crate) has_failed_locally: bool,
+    /// Whether an earlier release has shown a run of it, and no run has listed those rows since.
+    #[serde(with = "version2::added_field")]
+    pub(crate) lacks_shown_rows: bool,
     pub(crate) footprint: Footprint,
     pub(crate) stored_script: Option<StoredScript>,
     /// The script of an entry that is not stored yet.
@@ -193,6 +196,7 @@ impl OutboxEntry {
             has_stale_token: false,
             is_converted: false,
             has_failed_locally: false,
+            lacks_shown_rows: false,
             footprint: Footprint::default(),
             stored_script: None,
             new_script: None,

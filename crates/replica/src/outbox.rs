@@ -338,11 +338,15 @@ impl ReplicaState {
         seen_ids: &[TransactionId],
         shown_rows: Vec<ShownRow>,
     ) -> Result<()> {
-        let is_amendable = |entry: &&OutboxEntry| !entry.is_recorded && entry.has_script();
+        let is_amendable = |entry: &&OutboxEntry| {
+            (!entry.is_recorded || entry.needs_shown_rows()) && entry.has_script()
+        };
         let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else {
             return Ok(());
         };
         (entry.is_recorded, self.has_new_keys) = (true, true);
+        let is_same_snapshot = entry.reference.created_lsn >= self.get_lsn();
+        entry.mark_shown_rows_listed(is_same_snapshot || script.get_shown_inserts().is_empty());
         entry.add_shown_rows(&script, shown_rows);
         self.store_amended_entry(entry, Arc::new(script), seen_ids)
     }

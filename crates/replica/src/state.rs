@@ -76,6 +76,7 @@ impl ReplicaState {
             state.finish_conversion()?;
         }
         state.repair_earlier_conversion();
+        state.mark_unknown_shown_rows();
         state.convert_staged_skeletons()?;
         // A crash may have kept a refusal, and lost the cancellations that followed it.
         let failed = state.iterate_entries().filter(|entry| !entry.is_live());

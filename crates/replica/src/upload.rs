@@ -130,6 +130,12 @@ impl ReplicaState {
             }
             batch.push(entry);
         }
+        if batch
+            .iter()
+            .any(|it| it.needs_shown_rows() && it.sequence > status.unrecordable_sequence)
+        {
+            return UploadStep::Record;
+        }
         let Some((record_indexes, record_prelude)) =
             self.plan_inline_recording(&batch, !overtaken.is_empty(), status)
         else {

@@ -263,6 +263,9 @@ fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) 
         uses.insert(entry.reference.id, rowid_use);
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;
         converted.set_script(Arc::new(script.into()));
+        if entry.is_recorded {
+            converted.mark_shown_rows_unknown();
+        }
     }
     content.entries.insert_entry(converted);
 }

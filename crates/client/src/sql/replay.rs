@@ -164,6 +164,7 @@ impl Engine {
                 purpose != Purpose::Record
                     || entry.needs_recording()
                     || entry.lacks_successor()
+                    || entry.needs_shown_rows()
                     || (needs_keys && entry.needs_keys())
             });
             drop(entries);
@@ -462,7 +463,7 @@ fn is_queued_script(entry: &OutboxEntry) -> bool {
 
 fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
     let skip_row_guards = entry.mode != WriteMode::Script;
-    let is_first_run = is_queued_script(entry) && !entry.is_recorded;
+    let is_first_run = is_queued_script(entry) && (!entry.is_recorded || entry.needs_shown_rows());
     let mode = if is_first_run { RunMode::RecordScript } else { RunMode::Replay };
     let committed_rows =
         entry.rows.as_ref().filter(|_| !entry.is_queued() && !entry.is_verified_by_commit());
