@@ -15,11 +15,12 @@ from support_connectors import JOBS_SQL
 PASTE_MODE_SEQUENCE = b"\x1b[?2004h"
 
 
-def wait_for_prompt(terminal: int) -> None:
+def wait_for_prompt(terminal: int) -> bytes:
     output = b""
     while PASTE_MODE_SEQUENCE not in output:
         assert select.select([terminal], [], [], 20)[0], output
         output += os.read(terminal, 65536)
+    return output
 
 
 cluster = Cluster()
@@ -36,10 +37,13 @@ for name, paste in [
     process = subprocess.Popen(
         command, stdin=device, stdout=device, stderr=device, env={**os.environ, "TERM": "xterm"}
     )
+    output = b""
     for text in [f"\x1b[200~{paste}\x1b[201~", "DELETE FROM job;", "ROLLBACK;", ".quit"]:
-        wait_for_prompt(terminal)
+        output += wait_for_prompt(terminal)
         os.write(terminal, f"{text}\r".encode())
     process.wait(20)
     rows = cluster.read_committed_rows(volume, "SELECT id FROM job")
     check_result(name, len(rows) == 2, f"committed {rows}")
+    is_reported = b"Skipped the rest" in output
+    check_result(f"{name}: skipped lines are reported", is_reported == ("missing" in paste), output)
 exit_with_status()

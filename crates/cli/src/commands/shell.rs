@@ -100,12 +100,16 @@ impl Shell<'_> {
                     let text = text + "\n";
                     entry += &text;
                     // A paste has several lines. A failure skips the rest, which may be a COMMIT.
-                    for line in text.split_inclusive('\n') {
+                    let mut lines = text.split_inclusive('\n');
+                    for line in lines.by_ref() {
                         match self.handle_line(line)? {
                             ControlFlow::Continue(()) => {}
                             ControlFlow::Break(StopReason::Failure) => break,
                             ControlFlow::Break(StopReason::Quit) => return Ok(()),
                         }
+                    }
+                    if let Some(line) = lines.map(str::trim).find(|line| !line.is_empty()) {
+                        eprintln!("Skipped the rest of the pasted text, from {line:?}");
                     }
                     if self.input.is_empty() {
                         editor.add_history_entry(std::mem::take(&mut entry).trim())?;
