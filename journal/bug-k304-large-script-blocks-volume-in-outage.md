@@ -1,6 +1,6 @@
 # K304: a large script stalls its volume during a storage outage
 
-Status: fixed
+Status: partly fixed. If only puts fail, other commits still wait until a flush or checkpoint has failed. No attempt was made at that
 
 **Found by** a model tester of the core.
 
@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** Staging ends with `Unavailable` once the shard reports a lasting storage fault. Other commits wait only until that is
 detected: about 8 s if reads fail too, and otherwise until a flush or checkpoint has failed. A reserved migration keeps waiting.
 
-**Test.** `known/k304_large_script_blocks_volume_in_outage`.
+**Test.** `known/k304_large_script_blocks_volume_in_outage`. `known/k304_only_puts_fail` shows what remains.
