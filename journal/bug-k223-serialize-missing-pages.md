@@ -1,6 +1,6 @@
 # K223: `sqlite3_serialize` returns zeros for missing pages
 
-Status: partly fixed. Within an open transaction, an older SQLite still does if the application has its own trace callback. No other call of the extension can fail it.
+Status: partly fixed. In an older SQLite, a page of a volume above the cache's size can be evicted after the check and fail later.
 
 ## Found by
 A model tester of the clients.
@@ -28,4 +28,11 @@ Each page is read twice.
 ## Second fix
 Within a transaction SQLite takes no lock. The trace (see K70) shows the same statement there, so the extension reads every
 page, and calls `sqlite3_interrupt` if it cannot. That also ends the connection's other running statements. The case is
-`known/k223_serialize_in_transaction_returns_zeros`. `known/k69_k223_own_trace_hides_statements` shows what remains.
+`known/k223_serialize_in_transaction_returns_zeros`.
+
+## Third fix
+Without the trace, SQLite still offers `PRAGMA page_count` to the VFS when it compiles it. Within a transaction of a SQLite
+before 3.55, that pragma now reads every page, and fails if it cannot. The case is `known/k69_k223_own_trace_hides_statements`.
+
+The file control does not show who compiles the pragma. So on such a connection, the application's own `PRAGMA page_count`
+within a transaction also downloads the volume, or fails offline. `pragma_page_count()` does not.

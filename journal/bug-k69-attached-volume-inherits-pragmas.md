@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: partly fixed. With its own trace callback, or on the connection that loaded the extension, an application can still hold an attached volume on its snapshot. SQLite then calls nothing of the extension.
+Status: partly fixed. An application can still hold an attached volume on its snapshot if it sets a trace or profile callback and then the pragma within one transaction, or if it lacks the extension's trace in a build with SQLITE_OMIT_DEPRECATED. SQLite then calls nothing of the extension.
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
@@ -34,7 +34,17 @@ transaction that only reads, SQLite calls the VFS no more, and that connection k
 ## Second fix
 The trace (see K70) shows the pragma, and the extension then sets the mode of each attached volume back. SQLite releases the
 lock at the end of the read, and the next transaction is refused as in the other cases. The case is
-`extension/exclusive_locking_within_read_keeps_snapshot`. `known/k69_k223_own_trace_hides_statements` shows what remains.
+`extension/exclusive_locking_within_read_keeps_snapshot`.
 
 The connection that loads the extension gets no trace, because SQLite cannot tell whether that would replace one of the
-application: `known/k69_loading_connection_has_no_trace`.
+application.
+
+## Third fix
+`sqlite3_profile` has a callback of its own beside that of `sqlite3_trace_v2`. If the trace does not report the pragma that
+an attached volume reads at its lock, `missing_trace.rs` sets that callback, which restores the mode in the same way. The
+cases are `known/k69_k223_own_trace_hides_statements` and `known/k69_loading_connection_has_no_trace`.
+
+The cost falls on a connection that has an attached volume and lacks the extension's trace: by SQLite's source, it loses
+a callback of the deprecated `sqlite3_trace` or `sqlite3_profile`. One of `sqlite3_trace_v2` stays.
+
+Setting a trace disables the profile callback until the next lock: `known/k69_trace_set_within_transaction`.

@@ -6,7 +6,8 @@
 
 use lazypage_core::{Result, bail, error};
 
-use crate::host_connection::{HostConnection, HostSchema, RunningStatement};
+use crate::host_connection::{HostConnection, HostSchema};
+use crate::missing_trace::read_locking_mode;
 use crate::registry::find_open_file;
 use crate::words::{Names, strip_keyword};
 
@@ -24,11 +25,10 @@ fn may_have_changed(schema: &HostSchema) -> bool {
     schema.has_write_lock && schema.has_open_journal
 }
 
-/// If `statement` has set locking_mode=EXCLUSIVE for all databases, sets it back for each attached
+/// If `sql` has set locking_mode=EXCLUSIVE for all databases, sets it back for each attached
 /// volume. One that is locked would otherwise keep its snapshot, and never get to refuse the mode.
-pub fn restore_locking_modes(connection: HostConnection, statement: RunningStatement) {
-    let sql = if statement.has_result_columns() { statement.read_sql() } else { String::new() };
-    let argument = strip_keyword(&sql, "pragma").and_then(|it| strip_keyword(it, "locking_mode"));
+pub fn restore_locking_modes(connection: HostConnection, sql: &str) {
+    let argument = strip_keyword(sql, "pragma").and_then(|it| strip_keyword(it, "locking_mode"));
     if !argument.is_some_and(|it| Names::from_sql(it).has_name("exclusive")) {
         return;
     }
@@ -67,7 +67,9 @@ impl Attachments {
     /// Fails if SQLite would keep its lock, and so its snapshot, after the transaction.
     pub fn check_locking_mode(&self) -> Result<()> {
         if !self.is_main_database()
-            && self.connection.query_in_file_method(&self.volume, "PRAGMA locking_mode")?
+            && self
+                .connection
+                .query_in_file_method(&self.volume, || read_locking_mode(self.connection))?
                 != "normal"
         {
             bail!(

@@ -6,6 +6,7 @@ use lazypage_vfs::SqliteFunctions;
 
 pub type EntryPoint =
     unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
+pub type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
 pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
 pub type TraceCallback =
     unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
@@ -63,6 +64,7 @@ declare_host! {
     prepare_v2 @ 116: unsafe extern "C" fn(
         *mut c_void, *const c_char, c_int, *mut *mut c_void, *mut *const c_char
     ) -> c_int;
+    profile @ 74: Option<unsafe extern "C" fn(*mut c_void, ProfileCallback, *mut c_void) -> *mut c_void>;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);

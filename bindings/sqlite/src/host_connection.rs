@@ -7,6 +7,7 @@ use lazypage_vfs::{FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK};
 
 use crate::HOST;
 use crate::bound_sql::{BoundSql, normalize_sql, parse_parameters};
+use crate::host::ProfileCallback;
 
 const SQLITE_IOERR: c_int = 10;
 const SQLITE_ROW: c_int = 100;
@@ -127,6 +128,26 @@ impl HostConnection {
     /// that SQLite has called for `db`.
     pub unsafe fn new(db: *mut c_void) -> Self {
         Self(db)
+    }
+
+    /// Sets the callback of `sqlite3_profile`, whose first argument is the `sqlite3`. A build with
+    /// SQLITE_OMIT_DEPRECATED lacks that function.
+    pub fn set_profile_callback(self, callback: ProfileCallback) {
+        // SAFETY: the connection is open.
+        HOST.wait().profile.map(|profile| unsafe { profile(self.0, callback, self.0) });
+    }
+
+    /// Returns whether SQLite would pass a new statement to a trace. It keeps no SQL while it loads a schema.
+    pub fn can_trace_statements(self) -> bool {
+        let (host, mut statement) = (HOST.wait(), std::ptr::null_mut());
+        // SAFETY: the connection is open, and both calls accept a null statement.
+        unsafe {
+            let sql = c"PRAGMA locking_mode".as_ptr();
+            (host.prepare_v2)(self.0, sql, -1, &mut statement, std::ptr::null_mut());
+            let has_sql = !(host.sql)(statement).is_null();
+            (host.finalize)(statement);
+            has_sql
+        }
     }
 
     pub fn is_autocommit(self) -> bool {
@@ -255,13 +276,17 @@ impl HostConnection {
         Ok(value)
     }
 
-    /// Like [`Self::query_text`], without restarting the busy timeout. `schema` is a volume.
-    pub fn query_in_file_method(self, schema: &HostSchema, sql: &str) -> Result<String> {
+    /// Calls `run_query`, whose statements do not restart the busy timeout. `schema` is a volume.
+    pub fn query_in_file_method(
+        self,
+        schema: &HostSchema,
+        run_query: impl Fn() -> Result<String>,
+    ) -> Result<String> {
         let mut result = None;
-        let mut callback: &mut dyn FnMut() = &mut || result = Some(self.query_text(sql));
+        let mut callback: &mut dyn FnMut() = &mut || result = Some(run_query());
         let argument = (&raw mut callback).cast();
         // SAFETY: the connection is open, and `argument` has the type that the file control requires.
         unsafe { (HOST.wait().file_control)(self.0, schema.name, FCNTL_RUN_CALLBACK, argument) };
-        result.unwrap_or_else(|| bail!(Internal, "the file control has not run {sql:?}"))
+        result.unwrap_or_else(|| bail!(Internal, "the file control has not run the query"))
     }
 }

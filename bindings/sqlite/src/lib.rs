@@ -8,6 +8,7 @@ mod connection;
 mod functions;
 mod host;
 mod host_connection;
+mod missing_trace;
 mod registry;
 mod row_changes;
 mod row_log;

@@ -385,6 +385,11 @@ impl PageSource for ReplicaSource {
         self.registration.connection.observe_pragma(name, value);
     }
 
+    fn may_ignore_read_errors(&mut self) -> bool {
+        self.reader.is_some()
+            && crate::missing_trace::may_start_serialization(self.get_connection())
+    }
+
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
         let mut unreported_write = find_unreported_write(self.get_connection());
         if let Some(write) = &mut unreported_write {

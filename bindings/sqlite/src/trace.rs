@@ -2,6 +2,7 @@
 //!
 //! The callback is set when a connection opens, so that one of the application replaces it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -22,6 +23,16 @@ const SQLITE_TRACE_PROFILE: c_uint = 2;
 
 /// By the addresses of the `sqlite3` and of the state.
 static VOLUMES: RwLock<BTreeMap<[usize; 2], Arc<ConnectionState>>> = RwLock::new(BTreeMap::new());
+
+thread_local! {
+    static HAS_EVENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns the result of `run_query`, and whether the trace has reported its statement.
+pub fn probe_trace<T>(run_query: impl FnOnce() -> T) -> (T, bool) {
+    HAS_EVENT.set(false);
+    (run_query(), HAS_EVENT.get())
+}
 
 /// Passes events to one volume until it is dropped.
 pub struct TraceRegistration([usize; 2]);
@@ -56,6 +67,7 @@ unsafe extern "C" fn handle_event(
     statement: *mut c_void,
     argument: *mut c_void,
 ) -> c_int {
+    HAS_EVENT.set(true);
     let host = HOST.wait();
     // SAFETY: SQLite passes a statement of the connection on which this thread is running.
     let (db, sql) = unsafe { ((host.db_handle)(statement), (host.sql)(statement)) };
@@ -65,7 +77,9 @@ unsafe extern "C" fn handle_event(
     _ = catch_unwind(AssertUnwindSafe(|| {
         if event == SQLITE_TRACE_STMT {
             connection.check_serialization(statement);
-            restore_locking_modes(connection, statement);
+            if statement.has_result_columns() {
+                restore_locking_modes(connection, &statement.read_sql());
+            }
         }
         let keys = [db.addr(), 0]..=[db.addr(), usize::MAX];
         if event == SQLITE_TRACE_PROFILE && VOLUMES.read().range(keys.clone()).next().is_some() {

@@ -245,6 +245,9 @@ unsafe fn answer_pragma(
             intercept_pragma(&name, &value, database.get_page_size())
         }
         None if (database.is_owner_pragma)(&name) => Err(create_owner_pragma_error(&name)),
+        None if name == "page_count" && database.source.may_ignore_read_errors() => {
+            database.read_all_pages().map(|()| None)
+        }
         None => Ok(None),
     };
     let (code, text) = match answer {

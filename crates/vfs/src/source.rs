@@ -61,6 +61,12 @@ pub trait PageSource: Send {
     /// Called before SQLite compiles a pragma `name` that has a value.
     fn observe_pragma(&mut self, _name: &str, _value: &str) {}
 
+    /// Called before SQLite compiles `PRAGMA page_count`. Returns whether `sqlite3_serialize` may be
+    /// about to ignore a failed read. The pragma then fails unless every page can be read.
+    fn may_ignore_read_errors(&mut self) -> bool {
+        false
+    }
+
     /// Commits `pages` on the snapshot, and returns the version of the result, which `read_page`
     /// serves from then on. `lazypage-script` never calls this: it returns the pages instead.
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

@@ -19,4 +19,11 @@ for name, callback in (("control: no callback", None), ("own callback", len)):
     content, error = capture_error(connection.serialize)
     byte_count = 0 if error else content.count(b"x")
     check_result(f"{name}, serialize", error or byte_count >= 6000, error or byte_count)
+    rows = connection.execute("SELECT * FROM pragma_page_count()").fetchall()
+    check_result(f"{name}, pragma_page_count needs no page", rows[0][0] > 2, rows)
+statements = []
+read_after_locking_pragma(cluster, "NORMAL", statements.append)
+check_result(
+    "control: the callback stays", "SELECT DISTINCT status FROM job" in statements, statements
+)
 exit_with_status()
