@@ -119,6 +119,10 @@ impl Engine {
         self.sync(scripts, None, &mut Retry::new(self))?;
         let completion_error = self.check_writes_are_decided(last_sequence).err();
         let mut view = self.build_view(Purpose::Rebuild)?;
+        if view.progress.is_partial && view.progress.last_sequence > last_sequence {
+            // The transaction need not see the writes that other threads have submitted since it began.
+            view = self.build_view_up_to(Purpose::Rebuild, last_sequence)?;
+        }
         view.completion_error = completion_error;
         Ok(view)
     }
@@ -142,6 +146,11 @@ impl Engine {
     }
 
     fn build_view(self: &Arc<Self>, purpose: Purpose) -> Result<View> {
+        self.build_view_up_to(purpose, u64::MAX)
+    }
+
+    /// Replays no entry after `max_sequence`.
+    fn build_view_up_to(self: &Arc<Self>, purpose: Purpose, max_sequence: u64) -> Result<View> {
         'restart: loop {
             let mut shared = self.lock_current();
             let cached = shared.cached_view.take_if(|_| purpose == Purpose::Extend);
@@ -168,7 +177,7 @@ impl Engine {
                     || (needs_keys && entry.needs_keys())
             });
             drop(entries);
-            let end_sequence = last.map_or(0, |entry| entry.sequence);
+            let end_sequence = last.map_or(0, |entry| entry.sequence).min(max_sequence);
             let mut batch = load_batch(&shared.state, &view, end_sequence)?;
             if batch.is_empty() {
                 return Ok(view);
