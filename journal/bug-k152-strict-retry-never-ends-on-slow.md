@@ -16,7 +16,7 @@ After three stale attempts that each outlasted a reservation, an `admin` write r
 server's head, like a `checked` write with `retry`, because a longer reservation would let one device stall the volume (R8).
 
 ## Cost
-Such a write gets reserved rowids and the sandbox's limits, and fails if it needs a function of the application.
+Such a write gets reserved rowids and the sandbox's limits. K339 covers one that only a device can run.
 
 ## Tests
 In `testing/cases/`: `system/strict_retry_never_ends_on_slow_link`, `system/strict_retry_without_renewable_reservation`.

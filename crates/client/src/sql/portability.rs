@@ -1,14 +1,34 @@
 //! Refuses SQL that the server would run without the application's functions and collations.
 
+use std::sync::Arc;
+
 use lazypage_core::{
-    Result, bail,
-    script::{ReadToken, Statement},
+    ErrorKind, Result, bail,
+    script::{ReadToken, Script, Statement},
 };
 
-use super::session::Session;
-use crate::Replica;
+use super::{attempt::Attempt, session::Session};
+use crate::{Replica, WriteMode, WriteOptions};
 
 impl Replica {
+    /// Returns whether `script` is an `SqlError` under the rules of the server, as VACUUM is.
+    pub(super) fn requires_strict_mode(&self, script: &Script, options: &WriteOptions) -> bool {
+        let run_script = || {
+            let (replica, script) = self.extract_settings(script)?;
+            replica.check_portable(&script.statements, true)?;
+            replica.check_portable_reads(options.based_on.as_ref(), true)?;
+            let mut attempt = Attempt::new(self, options, true);
+            attempt.mode = WriteMode::Checked;
+            let script = Arc::new(replica.prepare_script(&script, &attempt));
+            let mut session =
+                replica.open_write_session(self.engine.open_view()?, &attempt, true)?;
+            session.run_script(&script, attempt.get_run_options(self, &script))
+        };
+        // After a failed fetch that is not known yet.
+        run_script()
+            .is_err_and(|error| error.kind == ErrorKind::SqlError || error.is_from_page_source)
+    }
+
     /// Fails if one of `statements`, which the server is to run, uses a function or collation of
     /// the application.
     pub(super) fn check_portable(&self, statements: &[Statement], may_fetch: bool) -> Result<()> {

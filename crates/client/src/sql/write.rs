@@ -130,8 +130,12 @@ impl Replica {
                         u32::from(duration > self.engine.lock().get_granted_duration());
                     if slow_attempt_count == MAX_SLOW_ATTEMPT_COUNT {
                         self.engine.retire_ticket(true);
-                        let result = self.run_slow_write(script, attempt)?;
-                        return Ok(WriteResult { attempt_count, ..result });
+                        if let Some(result) = self.run_slow_write(script, &mut attempt)? {
+                            return Ok(WriteResult { attempt_count, ..result });
+                        }
+                        slow_attempt_count = 0;
+                        self.engine.reserve_if_contended(Script::default())?;
+                        attempt.ticket = Some(self.engine.create_retry_ticket());
                     }
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
@@ -145,20 +149,28 @@ impl Replica {
     }
 
     /// Commits a strict write that takes longer than a reservation lasts: under a renewed reservation if
-    /// the token permits that, and otherwise on the server's head. The caller holds the writer guard.
-    fn run_slow_write(&self, script: &Script, mut attempt: Attempt) -> Result<WriteResult> {
+    /// the token permits that, and otherwise on the server's head. Returns `None` if it is still stale,
+    /// and only a device can run it. The caller holds the writer guard.
+    fn run_slow_write(
+        &self,
+        script: &Script,
+        attempt: &mut Attempt,
+    ) -> Result<Option<WriteResult>> {
         if self.engine.client.get_access() == Some(Access::Admin) {
             let result = self.engine.run_reserved(|ticket| {
                 attempt.ticket = Some(ticket);
-                self.run_attempt(script, &attempt)?.wait_and_remove_if_refused()
+                self.run_attempt(script, attempt)?.wait_and_remove_if_refused()
             });
             if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleSnapshot) {
-                return result;
+                return result.map(Some);
             }
+        }
+        if self.requires_strict_mode(script, attempt.options) {
+            return Ok(None);
         }
         (attempt.mode, attempt.allows_no_change, attempt.ticket) = (WriteMode::Script, true, None);
         self.engine.lock().request_sync_with_write();
-        self.run_attempt(script, &attempt)?.wait_and_remove_if_refused()
+        self.run_attempt(script, attempt)?.wait_and_remove_if_refused().map(Some)
     }
 
     /// Runs a checked write on the server's head, where it cannot lose.
