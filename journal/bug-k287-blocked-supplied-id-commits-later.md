@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** The device returned that error without storing an entry, so the servers had no record of the id.
 
 **Fix.** A write with a supplied id is stored as being cancelled, and the servers record the refusal.
-A write that names a void row must fail at once, also offline, because the next write may name that row. So its id is stored like
-that of a discarded write, and an online call waits until the servers have recorded it.
+That includes one that names a void row (K324).
 
 **Cost.** One round trip.
 

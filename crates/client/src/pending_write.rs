@@ -67,9 +67,6 @@ impl Engine {
         is_online: bool,
     ) -> Result<Option<PendingWrite>> {
         match self.lock().state.find_entry(id) {
-            Some(entry) if entry.is_blocked_submission() && entry.digest == digest => {
-                bail!(Blocked, "write {id} contains the key of a row that was not committed");
-            }
             Some(entry) if entry.state == EntryState::Discarding => {
                 bail!(TransactionIdReused, "the write with the id {id} has been discarded");
             }
@@ -131,17 +128,15 @@ impl Engine {
             rows.bound_for_storage();
             entry.rows = Some(Arc::new(rows));
         }
-        let (watcher, claim, lsn) = self
-            .update(|shared| {
-                if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
-                    bail!(VolumeRecreated, "the replica was reset during this transaction");
-                }
-                shared.state.enqueue_entry(entry)?;
-                submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
-                let claim = submission.is_online.then(|| shared.state.claim_write(id));
-                Ok::<_, Error>((shared.watch_write(id), claim, shared.state.get_lsn()))
-            })
-            .inspect_err(|_| self.send_blocked_submission(id, submission.is_online))?;
+        let (watcher, claim, lsn) = self.update(|shared| {
+            if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
+                bail!(VolumeRecreated, "the replica was reset during this transaction");
+            }
+            shared.state.enqueue_entry(entry)?;
+            submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
+            let claim = submission.is_online.then(|| shared.state.claim_write(id));
+            Ok::<_, Error>((shared.watch_write(id), claim, shared.state.get_lsn()))
+        })?;
         if submission.is_online {
             self.start_uploads();
         }
@@ -150,18 +145,6 @@ impl Engine {
         let is_removed_on_refusal = submission.is_online;
         let pending = PendingWrite::create_finished(self, local);
         Ok(PendingWrite { watcher, own_commit, claim, is_removed_on_refusal, ..pending })
-    }
-
-    /// Makes the servers record that `id` was blocked, if it was. Otherwise the next sync does so.
-    fn send_blocked_submission(self: &Arc<Self>, id: TransactionId, is_online: bool) {
-        let is_blocked =
-            self.lock().state.find_entry(id).is_some_and(|it| it.is_blocked_submission());
-        if is_blocked
-            && is_online
-            && let Some(pending) = PendingWrite::attach(self, id)
-        {
-            let _ = pending.wait();
-        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use lazypage_core::{
-    Result, TransactionId, bail, error,
+    Error, Result, TransactionId, error,
     script::{
         RowName, Script, ScriptAccesses, ShortHash, ShownRow, hash_name, tokens::tokenize,
         write_set::sort_keys,
@@ -19,7 +19,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    OutboxEntry, ReplicaState,
+    EntryState, OutboxEntry, ReplicaState,
     dependencies::PossibleWrites,
     ledger::Change,
     retry::{VoidRowid, collect_integers, collect_stated_integers},
@@ -86,7 +86,8 @@ impl NamedValues {
             (_, Some(script)) => iterate_name_hashes(script).any(|hash| hash == table),
         };
         (earlier.shown_rows.iter()).any(|row| {
-            self.contains_name(row, later) && (row.is_direct || may_access_table(row.table))
+            self.contains_name(row, later)
+                && (row.is_direct || has_random_key(row) || may_access_table(row.table))
         })
     }
 
@@ -139,6 +140,11 @@ impl OutboxEntry {
         self.shown_rows.sort_unstable();
         self.shown_rows.dedup();
         self.shown_rows.shrink_to_fit();
+    }
+
+    /// Returns whether its shown rows may include the void rows of an earlier write.
+    pub(crate) fn may_hold_void_rows(&self) -> bool {
+        self.reference.is_supplied && self.void_rowid == Some(VoidRowid::Reassignable)
     }
 
     /// Returns whether the entry, which has been applied, may not have inserted `row`.
@@ -246,19 +252,16 @@ impl ReplicaState {
             );
         }
         // A call that waits for the outcome returns the committed rows instead of these.
-        if !self.is_claimed(id) {
+        if !self.is_claimed(id) || applied.may_hold_void_rows() {
             self.ledger.append_change(Change::RowsVoided(id, void_rows));
         }
     }
 
-    /// Fails if the new `entry` is the first to name a row that an applied write has shown and not
-    /// inserted. Another row may have that key, and a later write may mean that row.
-    pub(crate) fn check_void_rows(&mut self, entry: &OutboxEntry) -> Result<()> {
+    /// Returns the rows that the new `entry` names, and that an applied write has shown and not inserted.
+    /// They count as reported from now on: another row may have that key, and a later write may mean it.
+    fn take_named_void_rows(&mut self, entry: &OutboxEntry) -> Option<(Vec<ShownRow>, Error)> {
         let is_checked = entry.is_queued() && !self.ledger.void_rows.is_empty();
-        let Some(script) = entry.get_naming_script().filter(|_| is_checked) else {
-            return Ok(());
-        };
-        let values = NamedValues::new(script);
+        let values = NamedValues::new(entry.get_naming_script().filter(|_| is_checked)?);
         let is_named = |(id, row): &(TransactionId, ShownRow)| {
             *id != entry.get_id()
                 && values.contains_name(row, entry)
@@ -267,12 +270,28 @@ impl ReplicaState {
                     || entry.accesses.may_access_table(row.table))
         };
         let named = Vec::from_iter(self.ledger.void_rows.iter().copied().filter(is_named));
-        let Some(&(id, _)) = named.first() else { return Ok(()) };
+        let (id, rows) = (named.first()?.0, named.iter().map(|(_, row)| *row).collect());
         self.ledger.append_change(Change::VoidRowsReported(named));
-        bail!(
+        let error = error!(
             Blocked,
             "this write contains a key that write {id} has shown for a row which it did not commit, and \
              another row may have that key: read the row again, and submit a new write"
-        )
+        );
+        Some((rows, error))
+    }
+
+    /// Fails if the new `entry` is the first to name a void row.
+    pub(crate) fn check_void_rows(&mut self, entry: &OutboxEntry) -> Result<()> {
+        self.take_named_void_rows(entry).map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Like [`Self::check_void_rows`], for a supplied id, which may have committed. The entry keeps the
+    /// rows, and blocks the writes that name them until its refusal is reported.
+    pub(crate) fn cancel_user_of_void_rows(&mut self, entry: &mut OutboxEntry) {
+        if let Some((rows, error)) = self.take_named_void_rows(entry) {
+            entry.shown_rows.extend(rows);
+            entry.void_rowid = Some(VoidRowid::Reassignable);
+            entry.state = EntryState::Cancelling(error);
+        }
     }
 }

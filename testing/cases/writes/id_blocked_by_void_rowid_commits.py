@@ -28,6 +28,13 @@ for name, priority, is_offline in (
     errors = [
         capture_error(device.execute, update_sql, transaction_id=update_id)[1] for _ in range(2)
     ]
+    if is_offline:
+        # Only the servers can tell that the id has not committed (K324).
+        assert errors == [None, None], errors
+        device.set_offline(False)
+        (refused_write,) = device.sync().conflicts
+        errors = [refused_write.error]
+        device.discard_write(update_id)
     refusals = upload_outbox(device) if is_offline else []
     for replica in (cluster.open_replica(volume), device):
         errors.append(capture_error(replica.execute, update_sql, transaction_id=update_id)[1])

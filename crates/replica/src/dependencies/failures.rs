@@ -35,6 +35,9 @@ impl ReplicaState {
     /// Makes the new `entry` require the failed entries that it is built on. Fails with `Blocked` if
     /// one of them is no longer in the outbox as such.
     pub(crate) fn require_failed_entries(&mut self, entry: &mut OutboxEntry) -> Result<()> {
+        if entry.reference.is_supplied {
+            self.cancel_user_of_void_rows(entry);
+        }
         let ended_entries = self.ledger.get_ended_entries().take().unwrap_or_default();
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
         if index.live.len() == entries.get_count() && ended_entries.is_empty() {
@@ -78,7 +81,7 @@ impl ReplicaState {
         // A write without a recording has no keys, although it may have shown rowids.
         let values = std::cell::LazyCell::new(|| script.as_deref().map(NamedValues::new));
         let named = entries.select_entries(index.unreported.iter()).filter(|earlier| {
-            !earlier.is_recorded
+            (!earlier.is_recorded || earlier.may_hold_void_rows())
                 && !earlier.shown_rows.is_empty()
                 && values.as_ref().is_some_and(|values| values.names_shown_row(earlier, entry))
         });
@@ -117,6 +120,7 @@ impl ReplicaState {
                     entry.state = EntryState::Cancelling(describe_blocking(ended.get_id()));
                     break;
                 }
+                _ if entry.reference.is_supplied && entry.is_undecided() => break,
                 _ => return Err(describe_blocking(ended.get_id())),
             }
         }
