@@ -35,7 +35,13 @@ pub enum Command {
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
     /// Create a volume from a SQLite file, which is only read
-    Import { file: PathBuf, volume: String },
+    Import {
+        file: PathBuf,
+        volume: String,
+        /// The file is an export of this volume in another cluster, whose devices move to this one
+        #[arg(long = "restore")]
+        is_restore: bool,
+    },
     /// Write a volume as a plain SQLite file
     Export {
         volume: String,
@@ -102,8 +108,8 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
         Command::Sync(arguments) => outbox::run_sync_command(&arguments.open_replica(global)?),
         Command::Outbox(command) => outbox::run_outbox_command(global, command),
         Command::Cluster(command) => cluster::run_cluster_command(global, command),
-        Command::Import { file, volume } => {
-            transfer::run_import_command(&global.connect_admin()?, &file, &volume)
+        Command::Import { file, volume, is_restore } => {
+            transfer::run_import_command(&global.connect_admin()?, &file, &volume, is_restore)
         }
         Command::Export { volume, file, snapshot } => {
             transfer::run_export_command(&global.connect_admin()?, &volume, &file, snapshot)

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result, TransactionId,
+    Error, ErrorKind, Outcome, Result, TransactionId, error,
     script::{Script, Value},
     wire::{Frame, Operation, WriteRef},
 };
@@ -143,9 +143,22 @@ impl Replica {
     }
 
     /// Returns the outcome of the write `id`, or of its latest retry, from the server.
-    /// `None` means that it has none so far.
+    /// `None` means that it has none so far, or that it has expired and the write is not in the
+    /// outbox. For a write in the outbox that may have been applied, this fails with `OutcomeUnknown`.
     pub fn find_outcome(&self, id: TransactionId) -> Result<Option<Outcome>> {
         Ok(self.find_latest_attempt(id)?.map(|(_, outcome)| outcome))
+    }
+
+    /// Returns the state of the entry `id`, and a lookup that has its date if it is undecided.
+    fn build_outcome_lookup(&self, id: TransactionId) -> (Option<EntryState>, Operation) {
+        let time_ms = self.engine.client.platform.get_unix_time_ms();
+        let state = &self.engine.lock_current().state;
+        let entry = state.find_entry(id);
+        let undecided = entry.filter(|entry| entry.is_undecided());
+        let created_lsn = undecided.and_then(|entry| entry.reference.created_lsn);
+        let age = undecided.and_then(|entry| state.find_write_age(entry, time_ms));
+        let reference = WriteRef { id, created_lsn, is_supplied: true };
+        (entry.map(|entry| entry.state.clone()), Operation::FindOutcome(reference, None, age))
     }
 
     /// Like [`Self::find_outcome`], with the id under which the outcome was found.
@@ -155,9 +168,7 @@ impl Replica {
     ) -> Result<Option<(TransactionId, Outcome)>> {
         let mut latest = None;
         loop {
-            let state = self.engine.lock_current().state.find_entry(id).map(|e| e.state.clone());
-            let operation =
-                Operation::FindOutcome(WriteRef { id, created_lsn: None, is_supplied: true }, None);
+            let (state, operation) = self.build_outcome_lookup(id);
             let known_refusal = match &state {
                 Some(EntryState::Refused { error, .. }) => {
                     Some((id, Outcome::Refused(error.clone())))
@@ -170,6 +181,10 @@ impl Replica {
                     (latest, id) = (known_refusal.or(Some((id, refusal))), derive_retry_id(id));
                 }
                 Some(Frame::Outcome { outcome, .. }) => return Ok(Some((id, outcome))),
+                _ if matches!(state, Some(EntryState::Unknown(_))) => {
+                    let error = error!(OutcomeUnknown, "the servers have no record of write {id}");
+                    return Err(error.with_transaction_id(id));
+                }
                 _ => return Ok(known_refusal.or(latest.filter(|_| state.is_none()))),
             }
         }

@@ -118,9 +118,10 @@ fn get_required_access(operation: &Operation) -> Access {
         Operation::Exchange(exchange) => {
             let writes = exchange.writes.iter().map(|write| match write.body {
                 WriteBody::Pages(_) => Access::Write,
-                WriteBody::Script(_) | WriteBody::StagedScript(_) | WriteBody::Cancel(_) => {
-                    Access::Submit
-                }
+                WriteBody::Script(_)
+                | WriteBody::StagedScript(_)
+                | WriteBody::Cancel(_)
+                | WriteBody::CancelUndated { .. } => Access::Submit,
             });
             let reservation = exchange.reserve.iter().map(|_| Access::Submit);
             writes.chain(reservation).max().unwrap_or(Access::Read)

@@ -226,7 +226,7 @@ impl Device {
             return Ok(Some(call));
         }
         if self.access == Some(Access::Read) && self.state.get_undecided_entry_count() > 0 {
-            return Ok(self.look_up_unpermitted_write());
+            return Ok(self.look_up_unpermitted_write(platform));
         }
         if self.state.get_identity().is_none() && self.state.get_live_entry_count() > 0 {
             let is_running = self.calls.values().any(|call| matches!(call, CallState::Binding));
@@ -245,6 +245,11 @@ impl Device {
             isolated_sequence: self.isolated_sequence,
             unrecordable_sequence: self.unrecordable_sequence,
         });
+        if let UploadStep::Send(batch) = &step
+            && let Some((entry, earlier_id)) = self.find_unconfirmed_refusal(batch)
+        {
+            return Ok(self.cancel_earlier_attempt(&entry, earlier_id));
+        }
         let has_sync_request = self.syncs.has_unstarted_request();
         match step {
             UploadStep::Send(batch) if has_sync_request || !self.is_upload_window_full() => {
@@ -366,6 +371,11 @@ impl Device {
         let Some(call) = self.calls.remove(&id) else { return };
         self.is_unreachable = false;
         match (call, result) {
+            (CallState::Lookup(call), Err(error))
+                if error.kind == lazypage_core::ErrorKind::OutcomeUnknown =>
+            {
+                self.finish_lookup(call.with_unknown_outcome(error));
+            }
             (call, Err(error)) => self.fail_call(call, error),
             (CallState::Exchange(call), Ok(())) => self.finish_exchange(*call),
             (CallState::Value(call), Ok(())) => self.finish_value_call(call, platform),

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     PageWrite,
     dependencies::{Footprint, Requirements},
+    origin::WriteOrigin,
     retry::VoidRowid,
     script_file::{Extent, StoredScript},
 };
@@ -138,6 +139,8 @@ pub struct OutboxEntry {
     /// Whether an earlier release has shown a run of it, and no run has listed those rows since.
     #[serde(with = "version2::added_field")]
     pub(crate) lacks_shown_rows: bool,
+    #[serde(with = "version2::added_field")]
+    pub(crate) origin: WriteOrigin,
     pub(crate) footprint: Footprint,
     pub(crate) stored_script: Option<StoredScript>,
     /// The script of an entry that is not stored yet.
@@ -197,6 +200,7 @@ impl OutboxEntry {
             is_converted: false,
             has_failed_locally: false,
             lacks_shown_rows: false,
+            origin: WriteOrigin::default(),
             footprint: Footprint::default(),
             stored_script: None,
             new_script: None,
@@ -318,6 +322,11 @@ impl OutboxEntry {
         }
     }
 
+    /// Returns whether the servers have answered that its outcome may precede their records.
+    pub(crate) fn is_outcome_expired(&self) -> bool {
+        self.get_error().is_some_and(|error| error.kind == ErrorKind::OutcomeUnknown)
+    }
+
     /// Returns how much of it the servers have stored.
     pub fn get_progress(&self) -> UploadProgress {
         UploadProgress { sent_bytes: self.staged_bytes, total_bytes: self.byte_count as u64 }
@@ -414,12 +423,17 @@ impl OutboxEntry {
     pub(crate) fn detach_from_volume(&mut self) -> bool {
         let error = error!(VolumeRecreated, "the volume was replaced after this write was queued");
         let error = error.with_transaction_id(self.get_id());
-        self.reference.created_lsn = None;
+        // No commit precedes LSN 1, and LSN 0 would make a retry on a restored volume unknown.
+        let created_lsn = self.reference.created_lsn.take().or(self.origin.previous_created_lsn);
+        let created_lsn = created_lsn.max(Some(1));
+        self.origin.previous_created_lsn = created_lsn;
+        self.origin.unconfirmed_id = self.origin.first_id.or(Some(self.get_id()));
         self.staged_bytes = 0;
         match self.state {
-            EntryState::Committed { .. }
-            | EntryState::Unchanged { .. }
-            | EntryState::Discarding => return false,
+            EntryState::Committed { .. } | EntryState::Unchanged { .. } => return false,
+            EntryState::Discarding => {
+                self.reference = WriteRef { created_lsn, is_supplied: true, ..self.reference };
+            }
             // Another copy may have sent it, and the new volume may have the old one's content.
             EntryState::Queued | EntryState::Cancelling(_) => {
                 self.state = EntryState::Unknown(error)

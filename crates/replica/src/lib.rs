@@ -18,6 +18,7 @@ mod fetch;
 mod journal;
 mod ledger;
 mod memory_store;
+mod origin;
 mod outbox;
 mod outcomes;
 mod overlay;

@@ -34,6 +34,7 @@ impl OutboxEntry {
         Self {
             sequence: self.sequence,
             is_sent: self.is_sent,
+            origin: self.origin,
             state: EntryState::Discarding,
             ..Self::new(self.reference, self.digest, WriteMode::Script)
         }
@@ -175,6 +176,9 @@ impl ReplicaState {
         let script = entry.new_script.take();
         self.derive_requirements(entry, script.as_deref(), seen_ids);
         if let Some(script) = script {
+            if entry.reference.created_lsn.is_none() {
+                entry.origin.queued_at_ms = Some(script.time_ms);
+            }
             let is_uploaded = entry.pages.is_none();
             let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;
             (entry.stored_script, entry.byte_count) = (Some(stored), byte_count);

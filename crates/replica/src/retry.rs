@@ -45,7 +45,7 @@ impl ReplicaState {
     ) -> Result<WriteRef> {
         let entry = self.get_entry(id)?;
         let mut reference = entry.reference;
-        let is_too_old = entry.get_error().is_some_and(|it| it.kind == ErrorKind::OutcomeUnknown);
+        let is_too_old = entry.is_outcome_expired();
         if matches!(entry.state, EntryState::Refused { is_recorded: true, .. })
             || (is_too_old && is_forced)
         {
@@ -53,8 +53,14 @@ impl ReplicaState {
         }
         if reference.created_lsn.is_none() || (is_too_old && is_forced) {
             // A copy of this replica may have retried it at any LSN since the first sync.
-            let created_lsn =
-                self.ledger.first_lsn.filter(|_| !(is_too_old && is_forced)).or(self.get_lsn());
+            let first_lsn = self.ledger.first_lsn.or(self.get_lsn());
+            let created_lsn = match (is_too_old, is_forced) {
+                (true, true) => self.get_lsn(),
+                // The servers have dated it to LSN 0.
+                (true, false) => Some(0),
+                (false, true) if matches!(entry.state, EntryState::Unknown(_)) => first_lsn,
+                (false, _) => first_lsn.into_iter().chain(entry.origin.previous_created_lsn).min(),
+            };
             reference = WriteRef { created_lsn, is_supplied: true, ..reference };
         }
         Ok(reference)
@@ -133,6 +139,7 @@ impl ReplicaState {
             false => |required| required.state != EntryState::Discarding,
         };
         self.inherit_requirements(&mut replacement, previous, is_kept);
+        replacement.origin = previous.derive_retry_origin(new_id);
         if replacement.accesses == ScriptAccesses::Unknown {
             replacement.accesses = previous.accesses.clone();
         }

@@ -252,7 +252,10 @@ impl ReplicaState {
     /// Returns `entry` as it goes on the wire.
     fn build_write(&self, entry: &OutboxEntry) -> Result<Write> {
         let body = match (entry.get_cancellation(), &entry.pages, &entry.stored_script) {
-            (Some(kind), _, _) => WriteBody::Cancel(kind),
+            (Some(kind), _, _) => match self.find_queue_time_ms(entry) {
+                Some(queued_at_ms) => WriteBody::CancelUndated { kind, queued_at_ms },
+                None => WriteBody::Cancel(kind),
+            },
             (None, Some(pages), _) => WriteBody::Pages(
                 pages.build_commit(entry.rows.as_deref().cloned().unwrap_or_default()),
             ),

@@ -92,6 +92,8 @@ pub(crate) enum Operation {
         import_timeout_ms: Option<u64>,
         #[serde(with = "lazypage_core::version2::added_field")]
         first_slot: u16,
+        #[serde(with = "lazypage_core::version2::added_field")]
+        is_restore: bool,
     },
     /// Destroys a volume, deleted or not.
     PurgeVolume(VolumeId),

@@ -56,6 +56,27 @@ impl Shard {
         page_size: PageSize,
         is_importing: bool,
     ) -> Result<()> {
+        self.propose_creation(name, volume_id, page_size, is_importing, false).await
+    }
+
+    /// Creates an importing volume whose file is an export of `name` in another cluster.
+    pub async fn create_volume_for_restore(
+        &self,
+        name: &str,
+        volume_id: VolumeId,
+        page_size: PageSize,
+    ) -> Result<()> {
+        self.propose_creation(name, volume_id, page_size, true, true).await
+    }
+
+    async fn propose_creation(
+        &self,
+        name: &str,
+        volume_id: VolumeId,
+        page_size: PageSize,
+        is_importing: bool,
+        is_restore: bool,
+    ) -> Result<()> {
         check_name(name)?;
         // A cluster that does not own its object storage gets no volume, and so takes no commit.
         let term = self.get_serving_term()?;
@@ -69,6 +90,7 @@ impl Shard {
             name: name.into(),
             page_size,
             import_timeout_ms,
+            is_restore,
         };
         self.propose_operation(operation).await.map(drop)
     }

@@ -153,6 +153,11 @@ impl Shard {
         Ok(commit.filter(|it| it.lsn == lsn).map(|it| it.time_ms.saturating_add(age_ms)))
     }
 
+    /// Returns the Unix time of the volume's import, if that has replaced an earlier volume.
+    pub fn get_restore_time_ms(&self, volume_id: VolumeId) -> Result<Option<u64>> {
+        Ok(self.lock_state().get_volume(volume_id)?.restored_at_ms)
+    }
+
     /// Returns how long the outcome records of new commits are kept.
     fn get_outcome_retention(&self) -> std::time::Duration {
         self.config.min_outcome_retention.max(self.config.lease_duration)
@@ -182,7 +187,7 @@ impl Shard {
                 let mut record = volume.tail.find_record(id).cloned();
                 let (manifest, outcome_count) =
                     (volume.manifest.clone(), volume.head.outcome_count);
-                let record_floor = volume.retention.get_record_floor();
+                let record_floor = volume.get_outcome_floor();
                 Ok(async move {
                     if record.is_none() {
                         let from_lsn = created_lsn.filter(|_| !is_supplied).unwrap_or(0);

@@ -46,7 +46,7 @@ def encode_recording(known_snapshot, lsn=OLD_LSN, sql=QUERY):
 def find_snapshot_ids(lsn):
     """Returns the snapshot ids in the reply to `FindOutcome` for the transaction of `lsn`."""
     commit = next(it for it in get_json("volume", "log", volume)["commits"] if it["lsn"] == lsn)
-    frames = call_node(FIND_OUTCOME + uuid.UUID(commit["transaction_id"]).bytes + b"\0\1\0")
+    frames = call_node(FIND_OUTCOME + uuid.UUID(commit["transaction_id"]).bytes + b"\0\1\0\0")
     # An Outcome frame has a tag, its kind, the id, the kind of outcome, the LSN and the hash.
     return [frame[19:36] for frame in frames if frame[1] == OUTCOME_FRAME]
 

@@ -36,7 +36,7 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
             let key = (chunk.transaction_id, chunk.base_lsn, chunk.index);
             request.chunk = Some(Chunk { key, pages: pages.collect() });
         }
-        Operation::FindOutcome(reference, _) => request.lookup_id = Some(reference.id),
+        Operation::FindOutcome(reference, ..) => request.lookup_id = Some(reference.id),
         Operation::Admin(VolumeAdminOperation::Info) => request.target = Target::Head,
         Operation::Admin(VolumeAdminOperation::Delete { .. } | VolumeAdminOperation::Purge) => {
             request.is_deletion = true;
@@ -59,7 +59,10 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
 
 fn translate_write(write: &wire::Write) -> Write {
     let commit = match &write.body {
-        WriteBody::Script(_) | WriteBody::StagedScript(_) | WriteBody::Cancel(_) => None,
+        WriteBody::Script(_)
+        | WriteBody::StagedScript(_)
+        | WriteBody::Cancel(_)
+        | WriteBody::CancelUndated { .. } => None,
         WriteBody::Pages(commit) => Some(PageCommit {
             base_lsn: commit.base_lsn,
             base_hash: commit.base_hash,
@@ -71,7 +74,8 @@ fn translate_write(write: &wire::Write) -> Write {
         }),
     };
     let requires = write.requires.iter().map(|required| required.id).collect();
-    let is_cancellation = matches!(write.body, WriteBody::Cancel(_));
+    let is_cancellation =
+        matches!(write.body, WriteBody::Cancel(_) | WriteBody::CancelUndated { .. });
     let (id, digest) = (write.reference.id, write.digest);
     Write { id, digest, predecessor: None, requires, commit, is_cancellation }
 }

@@ -154,8 +154,12 @@ impl SqlWorkload {
         let token = issue_token(&world.directory, "observer", Access::Admin);
         let reader = VolumeReader::new(transport, &token, VOLUME_NAME);
         let (id, page_size) = (VolumeId(random()), workload.get_page_size());
-        let creation =
-            Operation::Admin(VolumeAdminOperation::Create { id, page_size, is_importing: false });
+        let creation = Operation::Admin(VolumeAdminOperation::Create {
+            id,
+            page_size,
+            is_importing: false,
+            is_restore: false,
+        });
         retry_operation(async || reader.send_call(creation.clone()).await)
             .await
             .expect("a new volume");

@@ -148,7 +148,11 @@ class Replica:
         The next sync sends the result. It is a conflict again if `theirs` has changed meanwhile.
         """
     def find_outcome(self, transaction_id: str) -> int | None:
-        """Returns the LSN of a committed write, None if it is undecided, or raises its refusal."""
+        """Returns the LSN of a committed write, None if it is undecided, or raises its refusal.
+
+        If the servers cannot tell, a write in the outbox raises OutcomeUnknown, and any other
+        gives None.
+        """
     def retry_write(self, transaction_id: str) -> str:
         """Queues a refused write again with its expectations. Returns its id, which may be new."""
     def force_write(self, transaction_id: str) -> str:

@@ -16,10 +16,16 @@ use crate::output::Report;
 const PROGRESS_TEMPLATE: &str = "{msg} [{wide_bar}] {decimal_bytes}/{decimal_total_bytes} \
     ({decimal_bytes_per_sec}, {eta} left)";
 
-pub fn run_import_command(admin: &Admin, file: &Path, volume: &str) -> Result<Report> {
-    let resume_path = get_resume_path(file, volume);
+pub fn run_import_command(
+    admin: &Admin,
+    file: &Path,
+    volume: &str,
+    is_restore: bool,
+) -> Result<Report> {
+    let resume_path = get_resume_path(file, volume)
+        .map(|path| if is_restore { path.with_extension("restore") } else { path });
     report_transfer("import", |on_progress| {
-        admin.import_file_resumably(file, volume, resume_path.as_deref(), on_progress)
+        admin.import_file_resumably(file, volume, resume_path.as_deref(), is_restore, on_progress)
     })
 }
 

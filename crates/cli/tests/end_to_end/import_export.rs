@@ -170,7 +170,7 @@ fn a_resumed_import_sends_only_what_is_missing_and_never_reuses_a_published_id()
         let transport = Arc::new(NativeTransport::new(&config).unwrap());
         let admin = Admin::new(transport.clone(), config.token.clone(), Duration::from_secs(60));
         let result = catch_unwind(AssertUnwindSafe(|| {
-            admin.import_file_resumably(&path, "v", Some(&resume_path), |progress| {
+            admin.import_file_resumably(&path, "v", Some(&resume_path), false, |progress| {
                 if is_interrupted && progress.completed_bytes == progress.total_bytes {
                     std::panic::resume_unwind(Box::new("interrupted"));
                 }

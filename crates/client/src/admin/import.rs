@@ -42,7 +42,7 @@ impl Admin {
         name: &str,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
-        self.import_file_resumably(path, name, None, on_progress)
+        self.import_file_resumably(path, name, None, false, on_progress)
     }
 
     /// Like [`Self::import_file`], but continues an interrupted call with the same `resume_path`.
@@ -50,11 +50,15 @@ impl Admin {
     /// The source may have changed meanwhile. The import creates the file `resume_path`, and
     /// deletes it once nothing is left to resume. If another import has that file, or it cannot be
     /// created, this one starts from the beginning.
+    ///
+    /// `is_restore` states that the file is an export of `name` in another cluster, so it may contain
+    /// writes that devices still have queued. Calls with one `resume_path` must agree on it.
     pub fn import_file_resumably(
         &self,
         path: &Path,
         name: &str,
         resume_path: Option<&Path>,
+        is_restore: bool,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
         let source = IsolatedFile::open(path, LOCK_TIMEOUT.min(self.timeout));
@@ -81,7 +85,7 @@ impl Admin {
             import.resumed_chunks = import.list_staged_chunks()?;
         }
         if import.resumed_chunks.is_none() {
-            import.create_hidden_volume(page_size)?;
+            import.create_hidden_volume(page_size, is_restore)?;
             resume_file.iter().for_each(|file| file.write_volume_id(import.volume_id, page_size));
         }
         let staged = import.stage_chunks(&plan, on_progress).inspect_err(|error| {
@@ -120,10 +124,14 @@ impl Import<'_> {
 
     /// The id is always new. A previous one may have been published and deleted, and replicas of
     /// that volume would trust their cached pages.
-    fn create_hidden_volume(&mut self, page_size: PageSize) -> Result<()> {
+    fn create_hidden_volume(&mut self, page_size: PageSize, is_restore: bool) -> Result<()> {
         self.volume_id = VolumeId(generate_id_bytes());
-        let create =
-            VolumeAdminOperation::Create { id: self.volume_id, page_size, is_importing: true };
+        let create = VolumeAdminOperation::Create {
+            id: self.volume_id,
+            page_size,
+            is_importing: true,
+            is_restore,
+        };
         let volume = reference_by_name(self.name);
         self.admin.send_operation(&volume, Operation::Admin(create), false).map(drop)
     }

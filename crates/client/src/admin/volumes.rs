@@ -15,7 +15,8 @@ impl Admin {
     /// Creates an empty volume at LSN 0. Fails with `VolumeExists` if the name is taken.
     pub fn create_volume(&self, name: &str, page_size: PageSize) -> Result<VolumeInfo> {
         let id = VolumeId(generate_id_bytes());
-        let operation = VolumeAdminOperation::Create { id, page_size, is_importing: false };
+        let operation =
+            VolumeAdminOperation::Create { id, page_size, is_importing: false, is_restore: false };
         self.manage_volume(name, operation).and_then(read_volume_info)
     }
 

@@ -15,6 +15,8 @@ pub enum VolumeAdminOperation {
         id: VolumeId,
         page_size: PageSize,
         is_importing: bool,
+        /// The imported file is an export of this volume, also if the shard has never had the name.
+        is_restore: bool,
     },
     /// Replies `Volume`, linearizably.
     Info,

@@ -62,7 +62,7 @@ pub enum Operation {
     },
     /// A linearizable lookup: one `Outcome`, or no frame if none is recorded so far.
     /// With a digest, a record that has another digest is answered with `TransactionIdReused`.
-    FindOutcome(WriteRef, Option<Digest>),
+    FindOutcome(WriteRef, Option<Digest>, Option<WriteAge>),
     /// One `Head` now and one whenever the head has moved, coalesced. Takes no lease.
     Subscribe,
     Admin(VolumeAdminOperation),
@@ -166,6 +166,13 @@ pub struct WriteRef {
     pub is_supplied: bool,
 }
 
+/// Dates a write that has no `created_lsn`. Both values are Unix times of the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteAge {
+    pub queued_at_ms: u64,
+    pub device_time_ms: u64,
+}
+
 /// One transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Write {
@@ -192,6 +199,8 @@ pub enum WriteBody {
     /// Like `Script`. If a chunk is missing, the write is undecided with `NotResident`. No
     /// `Recorded` is sent for it.
     StagedScript(StagedScript),
+    /// Like `Cancel`, for a write without a `created_lsn`. `queued_at_ms` is its script's `time_ms`.
+    CancelUndated { kind: crate::ErrorKind, queued_at_ms: u64 },
 }
 
 /// Pages built on one snapshot. Committing to an importing volume gives it its name.

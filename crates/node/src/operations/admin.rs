@@ -26,7 +26,11 @@ pub async fn run_admin_operation(
     use VolumeAdminOperation::*;
     let shard = context.shard;
     let volume_id = match operation {
-        Create { id, page_size, is_importing } => {
+        Create { id, page_size, is_importing: true, is_restore: true } => {
+            shard.create_volume_for_restore(&volume.name, id, page_size).await?;
+            id
+        }
+        Create { id, page_size, is_importing, .. } => {
             shard.create_volume(&volume.name, id, page_size, is_importing).await?;
             id
         }

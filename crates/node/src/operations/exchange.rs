@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
-    wire::{Exchange, Frame, Reserve, SyncRequest, WriteRef},
+    wire::{Exchange, Frame, Reserve, SyncRequest, WriteBody, WriteRef},
 };
 use lazypage_sequencer::{ReservationRequest, rules::bound_creation};
 use lazypage_shard::{LeaseRequest, SnapshotView};
@@ -26,8 +26,9 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
 /// Applies [`bound_creation`]. If only the node's clock makes the write old, that clock may have jumped,
-/// and the time of the expired outcomes replaces it.
-async fn date_write(
+/// and the time of the expired outcomes replaces it. A write from before the volume's restore is dated to
+/// LSN 0 too, since the imported file may contain it.
+pub(super) async fn date_write(
     context: &Context<'_>,
     volume_id: VolumeId,
     reference: WriteRef,
@@ -38,6 +39,14 @@ async fn date_write(
     let bound_at =
         |now_ms| bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention);
     let mut now_ms = context.node.clock.read_time_ms();
+    if reference.created_lsn.is_none()
+        && let Some(restored_at_ms) = context.shard.get_restore_time_ms(volume_id)?
+    {
+        let clock_lead_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(now_ms));
+        if queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms {
+            return Ok(WriteRef { created_lsn: Some(0), ..reference });
+        }
+    }
     if bound_at(now_ms).created_lsn.is_some()
         && device_time_ms.is_some_and(|time_ms| bound_at(time_ms).created_lsn.is_none())
     {
@@ -83,10 +92,17 @@ pub async fn run_exchange(
         }
         let mut loaded_writes = Vec::with_capacity(writes.len());
         for write in writes {
+            let mut queued_at_ms = match write.body {
+                WriteBody::CancelUndated { queued_at_ms, .. } => Some(queued_at_ms),
+                _ => None,
+            };
             let mut write = load_write(&writer, write).await;
             if let Intent::Script { script, .. } = &write.intent {
+                queued_at_ms = Some(script.time_ms);
+            }
+            if let Some(queued_at_ms) = queued_at_ms {
                 write.reference =
-                    date_write(context, volume_id, write.reference, script.time_ms, device_time_ms)
+                    date_write(context, volume_id, write.reference, queued_at_ms, device_time_ms)
                         .await?;
             }
             loaded_writes.push(write);

@@ -107,8 +107,14 @@ pub async fn run_operation(
             let chunks = shard.list_staged_chunks(volume_id, transaction_id, base_lsn)?;
             sink.send_frame(&Frame::StagedChunks(chunks)).await
         }
-        Operation::FindOutcome(reference, digest) => {
+        Operation::FindOutcome(mut reference, digest, age) => {
             let volume_id = context.resolve_linearizably(volume).await?;
+            if let Some(age) = age {
+                let (queued_at_ms, time_ms) = (age.queued_at_ms, Some(age.device_time_ms));
+                reference =
+                    exchange::date_write(context, volume_id, reference, queued_at_ms, time_ms)
+                        .await?;
+            }
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
                 return Ok(());
             };

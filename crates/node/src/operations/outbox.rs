@@ -46,7 +46,7 @@ pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
         WriteBody::Script(script) => {
             check_script_size(&script).map_or_else(Intent::Refused, |()| create_intent(*script))
         }
-        WriteBody::Cancel(kind) => {
+        WriteBody::Cancel(kind) | WriteBody::CancelUndated { kind, .. } => {
             Intent::Refused(Error::new(kind, "a device cancelled this write"))
         }
         WriteBody::StagedScript(staged) => {

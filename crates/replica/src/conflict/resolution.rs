@@ -271,7 +271,8 @@ impl ReplicaState {
     /// its own resolution.
     fn discard_with_retry(&mut self, id: TransactionId) -> Result<()> {
         let (entry, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
-        let cancellation = OutboxEntry::new(reference, entry.digest, WriteMode::Script);
+        let mut cancellation = OutboxEntry::new(reference, entry.digest, WriteMode::Script);
+        cancellation.origin = entry.derive_retry_origin(reference.id);
         self.discard_entry(id)?;
         if self.find_entry(reference.id).is_some() {
             return Ok(());

@@ -1,12 +1,13 @@
-//! Outcome lookups, for writes that cannot be decided and must not keep the replica from moving.
+//! Outcome lookups, for writes that cannot be decided and must not keep the replica from moving, and for
+//! the earlier attempts of a retry after a reset.
 
 use lazypage_core::{
-    Digest, Lsn, Outcome, Result, TransactionId, error,
-    wire::{Frame, Operation, WriteRef},
+    Digest, Error, ErrorKind, Lsn, Outcome, Result, TransactionId, error,
+    wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 
 use super::{Call, CallState, Device};
-use crate::{EntryState, OutboxEntry};
+use crate::{EntryState, OutboxEntry, Platform, derive_retry_id, ledger::Change, upload::Batch};
 
 /// A sync waits for a write until the write has failed this many times in a row.
 const MIN_FAILURE_COUNT: u32 = 3;
@@ -17,6 +18,8 @@ enum Purpose {
     Exclusion(Lsn),
     /// If the write has no outcome, the device refuses it.
     Refusal,
+    /// The attempt with this id is cancelled. Unless it is refused, its outcome is that of the write.
+    EarlierAttempt(TransactionId),
 }
 
 pub(super) struct LookupCall {
@@ -27,9 +30,17 @@ pub(super) struct LookupCall {
 }
 
 impl LookupCall {
+    /// Takes `error`, an `OutcomeUnknown`, as the answer.
+    pub fn with_unknown_outcome(self, error: Error) -> Self {
+        Self { outcome: Some(Outcome::Refused(error)), ..self }
+    }
+
     pub fn apply_frame(&mut self, frame: Frame) -> Result<()> {
         match frame {
             Frame::Outcome { outcome, .. } => self.outcome = Some(outcome),
+            Frame::Undecided { error, .. } if error.kind == ErrorKind::OutcomeUnknown => {
+                self.outcome = Some(Outcome::Refused(error));
+            }
             Frame::Undecided { error, .. } => return Err(error),
             _ => {}
         }
@@ -37,20 +48,58 @@ impl LookupCall {
     }
 }
 
+/// Returns whether a write with the id that got the refusal `error` may have been applied.
+fn may_be_applied(error: &Error) -> bool {
+    error.kind == ErrorKind::OutcomeUnknown
+        || (error.kind == ErrorKind::TransactionIdReused && error.transaction_id.is_some())
+}
+
 impl Device {
     fn has_lookup(&self) -> bool {
         self.calls.values().any(|call| matches!(call, CallState::Lookup(_)))
     }
 
-    fn register_lookup(&mut self, entry: &OutboxEntry, purpose: Purpose) -> Call {
+    fn register_lookup(
+        &mut self,
+        entry: &OutboxEntry,
+        purpose: Purpose,
+        operation: Operation,
+    ) -> Call {
         let call = LookupCall { id: entry.get_id(), digest: entry.digest, purpose, outcome: None };
-        // A lookup below the record floor must not fail: nothing is applied after it either way.
-        let reference = WriteRef { created_lsn: None, ..entry.reference };
-        self.register_call(
-            CallState::Lookup(call),
-            Operation::FindOutcome(reference, Some(entry.digest)),
-            false,
-        )
+        self.register_call(CallState::Lookup(call), operation, false)
+    }
+
+    /// Returns the first retry in `batch` that follows a refusal from before a reset, and the refused id.
+    pub(super) fn find_unconfirmed_refusal(
+        &self,
+        batch: &Batch,
+    ) -> Option<(OutboxEntry, TransactionId)> {
+        batch.ids.iter().find_map(|&id| {
+            let entry = self.state.find_entry(id)?;
+            let earlier_id = entry.origin.unconfirmed_id.filter(|it| *it != id)?;
+            Some((entry.clone(), earlier_id))
+        })
+    }
+
+    /// Makes the servers record the refusal of `earlier_id` again, unless a lookup is running.
+    pub(super) fn cancel_earlier_attempt(
+        &mut self,
+        entry: &OutboxEntry,
+        earlier_id: TransactionId,
+    ) -> Option<Call> {
+        if self.has_lookup() {
+            return None;
+        }
+        let write = Write {
+            reference: WriteRef { id: earlier_id, ..entry.reference },
+            digest: entry.digest,
+            after: None,
+            requires: Vec::new(),
+            body: WriteBody::Cancel(ErrorKind::Blocked),
+        };
+        let exchange = Exchange { writes: vec![write], ..Exchange::default() };
+        let operation = Operation::Exchange(exchange);
+        Some(self.register_lookup(entry, Purpose::EarlierAttempt(earlier_id), operation))
     }
 
     /// Looks up a write that is unsent or keeps failing, and that a complete sync waits for.
@@ -66,11 +115,14 @@ impl Device {
                 .find(|entry| is_failing || !entry.is_sent)?;
             Some((entry.clone(), sync.attempt.get_snapshot()?))
         })?;
-        Some(self.register_lookup(&entry, Purpose::Exclusion(snapshot.id.lsn)))
+        // A lookup below the record floor must not fail: nothing is applied after it either way.
+        let reference = WriteRef { created_lsn: None, ..entry.reference };
+        let operation = Operation::FindOutcome(reference, Some(entry.digest), None);
+        Some(self.register_lookup(&entry, Purpose::Exclusion(snapshot.id.lsn), operation))
     }
 
     /// Looks up the first undecided write, for a `read` token, which permits no cancellation.
-    pub(super) fn look_up_unpermitted_write(&mut self) -> Option<Call> {
+    pub(super) fn look_up_unpermitted_write(&mut self, platform: &dyn Platform) -> Option<Call> {
         // A refused write can be retried only with its expectations.
         let unrecorded = self.state.ledger.entries.get_index().unrecorded.last();
         self.needs_recording_task = unrecorded.is_some_and(|it| *it > self.unrecordable_sequence);
@@ -78,7 +130,9 @@ impl Device {
             return None;
         }
         let entry = self.state.iterate_undecided_entries().next()?.clone();
-        Some(self.register_lookup(&entry, Purpose::Refusal))
+        let age = self.state.find_write_age(&entry, platform.get_unix_time_ms());
+        let operation = Operation::FindOutcome(entry.reference, Some(entry.digest), age);
+        Some(self.register_lookup(&entry, Purpose::Refusal, operation))
     }
 
     pub(super) fn finish_lookup(&mut self, call: LookupCall) {
@@ -90,8 +144,23 @@ impl Device {
         };
         let is_possibly_applied = entry.is_sent;
         match (outcome, purpose) {
+            (Some(Outcome::Refused(error)), Purpose::EarlierAttempt(earlier_id))
+                if !may_be_applied(&error) =>
+            {
+                let mut entry = entry.clone();
+                entry.origin.unconfirmed_id =
+                    Some(derive_retry_id(earlier_id)).filter(|it| *it != id);
+                self.state.ledger.append_change(Change::EntryStored(Box::new(entry)));
+                self.record_progress(1);
+            }
             (Some(outcome), _) if !self.in_flight.contains(&id) => {
                 self.apply_outcome(id, outcome);
+            }
+            (_, Purpose::EarlierAttempt(earlier_id)) => {
+                self.record_failure(error!(
+                    Unavailable,
+                    "the cancellation of {earlier_id} has no outcome"
+                ));
             }
             (None, Purpose::Exclusion(lsn)) => {
                 for sync in self.syncs.iterate_received_mut() {

@@ -102,7 +102,7 @@ impl Server {
                     spliced.build_pages(&content, create_snapshot(1).page_size).unwrap(),
                 )
             }
-            Operation::FindOutcome(reference, _) => {
+            Operation::FindOutcome(reference, ..) => {
                 let outcome = self.outcomes.get(&reference.id).cloned();
                 outcome
                     .map(|outcome| Frame::Outcome { id: reference.id, outcome })

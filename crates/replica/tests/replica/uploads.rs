@@ -103,7 +103,7 @@ fn read_token_looks_up_each_write_and_then_syncs() {
     for number in 1..=4 {
         let call = driver.poll_call().unwrap();
         assert!(
-            matches!(call.operation, Operation::FindOutcome(it, _) if it.id == create_id(number))
+            matches!(call.operation, Operation::FindOutcome(it, ..) if it.id == create_id(number))
         );
         let outcome = Frame::Outcome { id: create_id(1), outcome: create_commit(2) };
         driver.send_reply(call.id, (number == 1).then_some(outcome));

@@ -25,8 +25,8 @@ use std::{
 
 use foldhash::HashMap;
 use lazypage_core::{
-    Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId, VolumeId,
-    bail, error,
+    Digest, Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId,
+    VolumeId, bail, error,
     wire::{SnapshotInfo, VolumeRef},
 };
 use lazypage_layers::ObjectId;
@@ -80,9 +80,18 @@ pub(crate) struct ShardHeader {
     /// The volumes that an unfinished rebuild has adopted, also those that no longer exist.
     #[serde(with = "lazypage_core::version2::added_field")]
     adopted_ids: BTreeSet<VolumeId>,
+    /// The digests of the names of deleted volumes that had a commit. An import to one is a restore.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    deleted_names: RecentIds<Digest, MAX_TOMBSTONE_COUNT>,
 }
 
 impl ShardHeader {
+    fn record_deleted_name(&mut self, volume: &Volume) {
+        if volume.head.snapshot.id.lsn > 0 {
+            self.deleted_names.insert_id(Digest::hash_bytes(volume.name.as_bytes()), ());
+        }
+    }
+
     /// Iterates over the volumes that this cluster has adopted from an earlier one.
     pub fn iter_adopted_ids(&self) -> impl Iterator<Item = VolumeId> {
         let reported =
@@ -256,10 +265,29 @@ impl ShardState {
                 let generation = Generation { current, oldest_owned: current, shard_count };
                 self.header.generation.get_or_insert(generation);
             }
-            Operation::CreateVolume { id, name, page_size, import_timeout_ms, first_slot } => {
-                self.create_volume(id, &name, page_size, import_timeout_ms, first_slot)?;
+            Operation::CreateVolume {
+                id,
+                name,
+                page_size,
+                import_timeout_ms,
+                first_slot,
+                is_restore,
+            } => {
+                self.create_volume(
+                    id,
+                    &name,
+                    page_size,
+                    import_timeout_ms,
+                    first_slot,
+                    is_restore,
+                )?;
             }
-            Operation::PurgeVolume(id) => self.purge_volume(id),
+            Operation::PurgeVolume(id) => {
+                if let Some(volume) = self.volumes.get(&id) {
+                    self.header.record_deleted_name(volume);
+                }
+                self.purge_volume(id);
+            }
             Operation::Volume(id, operation) => {
                 return self.apply_to_volume(id, operation).map(Some);
             }
@@ -411,6 +439,9 @@ impl ShardState {
         volume.page_table.get().filter(|_| floor != old_floor).inspect(|it| it.set_floor(floor));
         self.indexes.update_volume(volume, old_fields, IndexedFields::extract(volume));
         self.change_counts.releases += volume.retention.get_release_count() - old_release_count;
+        if old_fields.is_named && !volume.is_named() {
+            self.header.record_deleted_name(volume);
+        }
         if volume.head != old_head || volume.is_named() != old_fields.is_named {
             self.changed_heads.push(id);
         }
@@ -458,6 +489,7 @@ impl ShardState {
         page_size: PageSize,
         import_timeout_ms: Option<u64>,
         first_slot: u16,
+        is_restore: bool,
     ) -> Result<()> {
         if let Some(volume) = self.volumes.get(&id) {
             if (&*volume.name, volume.head.snapshot.page_size) != (name, page_size) {
@@ -474,6 +506,9 @@ impl ShardState {
         }
         let now_ms = self.header.time.clock_ms;
         let initial = SnapshotId::create_initial(id);
+        let is_restore = is_restore
+            || (import_timeout_ms.is_some()
+                && self.header.deleted_names.contains_id(&Digest::hash_bytes(name.as_bytes())));
         self.insert_volume(Arc::new(Volume {
             name: name.into(),
             head: VolumeHead {
@@ -484,6 +519,7 @@ impl ShardState {
             retention: retention::Retention::new(now_ms),
             import_deadline_ms: import_timeout_ms.map(|timeout| now_ms.saturating_add(timeout)),
             slots: slots::RowidSlots::starting_at(first_slot),
+            restored_at_ms: is_restore.then_some(self.header.time.wall_ms),
             ..Volume::default()
         }));
         Ok(())
@@ -522,6 +558,8 @@ impl ShardState {
         }
         if volume.is_named() {
             self.check_name_is_free(&volume.name)?;
+        } else {
+            self.header.record_deleted_name(&volume);
         }
         self.header.adopted_ids.insert(id);
         self.insert_volume(volume);

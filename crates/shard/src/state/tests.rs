@@ -26,7 +26,7 @@ fn create_command(clock_ms: u64, operation: Operation) -> Command {
 
 fn create_state() -> ShardState {
     let mut state = ShardState::default();
-    state.create_volume(ID, "jobs", PageSize::default(), None, 0).unwrap();
+    state.create_volume(ID, "jobs", PageSize::default(), None, 0, false).unwrap();
     state
 }
 

@@ -114,9 +114,14 @@ impl From<Operation> for command::Operation {
         match operation {
             Tick => Self::Tick,
             Initialize { generation, shard_count } => Self::Initialize { generation, shard_count },
-            CreateVolume { id, name, page_size, import_timeout_ms } => {
-                Self::CreateVolume { id, name, page_size, import_timeout_ms, first_slot: 0 }
-            }
+            CreateVolume { id, name, page_size, import_timeout_ms } => Self::CreateVolume {
+                id,
+                name,
+                page_size,
+                import_timeout_ms,
+                first_slot: 0,
+                is_restore: false,
+            },
             DeleteVolume(id) => Self::PurgeVolume(id),
             Volume(id, operation) => Self::Volume(id, operation.into()),
             Batch(operations) => {
@@ -189,6 +194,7 @@ impl From<RebuildReport> for crate::RebuildReport {
 impl From<ShardHeader> for super::ShardHeader {
     fn from(header: ShardHeader) -> Self {
         Self {
+            deleted_names: Default::default(),
             adopted_ids: Default::default(),
             time: header.time,
             generation: header.generation,

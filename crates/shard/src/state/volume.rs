@@ -65,6 +65,9 @@ pub(crate) struct Volume {
     pub slots: RowidSlots,
     pub values: StagedValues,
     pub rowid_history: RowidHistory,
+    /// The Unix time of its import, if the file may contain writes of an earlier volume of this name.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    pub restored_at_ms: Option<u64>,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -80,6 +83,12 @@ impl Volume {
     /// Returns whether, in a shard's newest checkpoint, the volume is known to have no later commit.
     pub fn has_final_head(&self) -> bool {
         self.deletion.as_ref().is_some_and(|deletion| deletion.undelete_id.is_none())
+    }
+
+    /// Returns the LSN from which every outcome has a record. The writes in a restored file have none.
+    pub fn get_outcome_floor(&self) -> Lsn {
+        let is_restored = self.restored_at_ms.is_some() && !self.head.is_importing;
+        self.retention.get_record_floor().max(is_restored.into())
     }
 
     /// Returns when the volume is purged, if it is importing or deleted.

@@ -41,7 +41,7 @@ fn new_device_reads_no_earlier_snapshot_and_no_rows_of_another_device() {
     assert_eq!(fetch_page(Some(snapshot.lsn - 1)), Err(ErrorKind::SnapshotExpired));
 
     let Operation::Exchange(exchange) = &write else { unreachable!() };
-    for operation in [Operation::FindOutcome(exchange.writes[0].reference, None), write] {
+    for operation in [Operation::FindOutcome(exchange.writes[0].reference, None, None), write] {
         let has_write = matches!(operation, Operation::Exchange(_));
         let frame = block_on(reader.start_call(operation).next()).unwrap().unwrap();
         let Frame::Outcome { outcome, .. } = frame else { panic!("{frame:?}") };

@@ -1,0 +1,55 @@
+//! Where the outcome of an earlier attempt of a write can be, beyond what its reference says.
+//!
+//! Invariant: a missing outcome record means "not applied" only if the servers have every record since
+//! the write was first queued. So each request for a write carries that date: a retry, a cancellation
+//! and a lookup too.
+
+use lazypage_core::{Lsn, TransactionId, wire::WriteAge};
+use serde::{Deserialize, Serialize};
+
+use crate::{OutboxEntry, ReplicaState};
+
+/// The part of an entry's history that outlasts a retry, a discard and a reset.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WriteOrigin {
+    /// The `time_ms` of its script, if it was queued without a creation LSN.
+    pub queued_at_ms: Option<u64>,
+    /// Its creation LSN before the last reset. A rebuild and a force keep a volume's LSNs.
+    pub previous_created_lsn: Option<Lsn>,
+    /// The id of its first attempt, if its own id is derived from that.
+    pub first_id: Option<TransactionId>,
+    /// The first id whose refusal the servers may have lost. The ids from this one up to the
+    /// entry's own are cancelled before the entry is sent, since another copy may retry under them.
+    pub unconfirmed_id: Option<TransactionId>,
+}
+
+impl OutboxEntry {
+    /// Returns the origin of the retry `retry_id` of this failed entry.
+    pub(crate) fn derive_retry_origin(&self, retry_id: TransactionId) -> WriteOrigin {
+        if self.is_outcome_expired() && retry_id != self.get_id() {
+            // It is forced, whatever the outcome of its earlier attempts.
+            return WriteOrigin::default();
+        }
+        WriteOrigin {
+            first_id: self.origin.first_id.or(Some(self.get_id())).filter(|id| *id != retry_id),
+            unconfirmed_id: self.origin.unconfirmed_id.filter(|id| *id != retry_id),
+            ..self.origin
+        }
+    }
+}
+
+impl ReplicaState {
+    /// Returns when `entry` was queued, if it has a script and no creation LSN.
+    pub(crate) fn find_queue_time_ms(&self, entry: &OutboxEntry) -> Option<u64> {
+        if entry.reference.created_lsn.is_some() {
+            return None;
+        }
+        // An entry of an earlier release has the time only in its script.
+        entry.origin.queued_at_ms.or_else(|| Some(self.load_script_skeleton(entry).ok()??.time_ms))
+    }
+
+    /// Returns the age by which the servers date a lookup of `entry`, if it has no creation LSN.
+    pub fn find_write_age(&self, entry: &OutboxEntry, device_time_ms: u64) -> Option<WriteAge> {
+        Some(WriteAge { queued_at_ms: self.find_queue_time_ms(entry)?, device_time_ms })
+    }
+}

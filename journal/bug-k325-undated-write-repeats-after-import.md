@@ -1,0 +1,22 @@
+# K325: a write from before the first sync is applied twice after a restore
+
+Status: fixed
+
+**Found by** a model tester of the core.
+
+**How it showed.** The write committed, and the volume was replaced by an import of its export. A plain sync of the replica's backup
+committed the write again.
+
+**Cause.** A replica that has never synced gets no `VolumeRecreated`, and the new volume had the write's effect without its record.
+
+**Fix.** A restored volume stores the time of its import, and its outcome records count as starting at LSN 1. An undated write from
+before that time is dated to LSN 0, so it is `unknown`. An import is a restore if its shard has deleted a volume of that name (it
+remembers 65,536 names), or with `import --restore`, which `restore-volumes` passes. A first import accepts earlier writes as before.
+
+**Cost.** Fields in the checkpoint, the log and the protocol. Such a write needs a force even if it was never sent, and so does a later
+one that a slow device clock dates before the restore.
+
+**Limits.** A plain import into a cluster that does not know the name cannot be told from a first import. A rebuild forgets the names of
+purged volumes. A device clock that was ahead at the queueing, past the restore, and has been corrected since, dates the write too late.
+
+**Test.** `history/undated_write_repeats_after_import`.
