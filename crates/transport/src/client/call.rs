@@ -232,6 +232,15 @@ impl Call {
                         acquisition = None;
                         continue;
                     }
+                    // Further hedges may follow, since the other attempts may be stalled.
+                    Ok((_, Frame::Undecided { ref error, .. }))
+                        if error.kind == ErrorKind::Unavailable && !attempts.is_empty() =>
+                    {
+                        self.request.forbid_first_flight();
+                        if start_time.elapsed() >= self.options.timeout {
+                            (acquisition, is_overdue) = (None, true);
+                        }
+                    }
                     result => return result,
                 },
                 Some(result) = OptionFuture::from(acquisition.as_mut()) => {

@@ -69,7 +69,11 @@ async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
 async fn overloaded_attempt_does_not_cancel_an_admitted_one() {
     let error = error!(Overloaded, "no memory");
     let undecided = Frame::Undecided { id: Default::default(), error: error.clone() };
-    for frames in [vec![undecided, Frame::Done], vec![Frame::Error(error)]] {
+    let unavailable =
+        Frame::Undecided { id: Default::default(), error: error!(Unavailable, "no leader") };
+    for frames in
+        [vec![undecided, Frame::Done], vec![Frame::Error(error)], vec![unavailable, Frame::Done]]
+    {
         let cluster = TestCluster::start(2).await;
         let transport = NativeTransport::new(&cluster.build_config(Protocol::Quic)).unwrap();
         let handlers = &cluster.handlers;
