@@ -13,9 +13,13 @@ and the third. W17 makes both final. The server decides how many rows the second
 them. Only b - a - 1 integers lie between a and b, so for any layout of ids some source table has too many rows. Gaps between
 statements would move that limit, and use up the 8 ids of a block, so that a replica's ids would run ahead of its clock.
 
-**The checker.** Its serial run gave rows with equal tags their committed rowids in ascending order. It now also tries the
-orders in which a surplus or substitute id precedes lower ones, if the write is not `checked` and the device has not shown that
-id. One order must still reproduce the snapshot exactly.
+**The checker.** Its serial run gave rows with equal tags their committed rowids in ascending order. It now knows each write's
+reservation from its requests. Each statement takes the next reserved ids, and then the next surplus ids. A substitute has the
+position of the reserved id that it replaces. All ids of a `checked` write, and all that the device has shown, count as reserved.
+One such order must reproduce the snapshot exactly. The order of rows with different tags is not checked, as before.
 
-**Tests.** `known/k289_surplus_rowid_exceeds_later_one` is expected to fail. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order, and
-`only_a_rowid_that_the_server_assigned_may_precede_a_lower_one` the checker's rule.
+A first version guessed an id's kind from its offset. A model reviewer found that it accepted more: a surplus id before a lower
+one of the same statement, or before a surplus id of an earlier block.
+
+**Tests.** `known/k289_surplus_rowid_exceeds_later_one` is expected to fail. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order.
+`surplus_rowid_precedes_only_the_reserved_ones_of_later_statements` and `substitute_rowid_has_the_position_of_its_reserved_one` show the checker's rule.

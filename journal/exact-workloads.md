@@ -44,6 +44,22 @@ The server sends no early rows if the request carries the device's writes, so th
 
 These workloads also found K276 and K277.
 
+## Contention
+Several mutations above survive because `sql` rarely meets their situation. `contention` puts most writes on two rows, and deletes and
+reinserts them. Six of its first 100 seeds (from 1100000) failed:
+
+| Seeds | Cause |
+| --- | --- |
+| 1100083 | K317 |
+| 1100001 | The checker. It required an earlier write whose row a `script` write between them had replaced |
+| 1100010, 1100027 | The checker. A resolution that keeps theirs omits a DELETE, so the INSERT of that key updates the row, and changes its tag |
+| 1100085, 1100096 | Not traced. On newer code one had the symptom of 1100010, and the other passed |
+
+Seed 16 showed a third fault of the checker: the upsert of a `script` write may update another device's row instead of inserting its own.
+
+Two other changes came with it. No SQL worker has a CPU limit, and a thread's CPU clock stands still, so that no result depends on the
+machine's load. A full disk usually still accepts bytes within a file's last block, so that the journal can grow while the cache cannot.
+
 ## What they leave out
 `resolutions` has no view, cascade, DROP, `script` write or discard, and keeps mine for each side effect. No workload has a device on the
 extension, a rolled-back cluster or tiny size limits.

@@ -18,5 +18,5 @@ Two extensions are cases. `operations/random_outboxes_keep_refusals_across_upgra
 under 0.1.0; release 0.2.0 fails 6. `storage/slow_local_read_delays_no_other_write` runs
 `write_commits_while_another_waits_for_an_object_read` on the default path, which that test avoids by hiding the store's files.
 
-**Not built.** The simulation draws no duplicate process, wrong setting, stalled fsync, reservation or minimum version, and has no
+**Not built.** The simulation draws no duplicate process, wrong setting or minimum version, and has no
 stores. A case with growing statements and all pragmas passed on 0.2.0 too, so it was not kept.

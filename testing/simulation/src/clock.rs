@@ -59,7 +59,9 @@ unsafe extern "C" fn clock_gettime(
         // SAFETY: the caller's arguments are passed on.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock_id, output) } as libc::c_int;
     }
-    let mut time = START_UNIX_TIME + get_elapsed_time();
+    // Simulated time passes only while every thread waits, which uses no CPU time.
+    let is_cpu_clock = clock_id == libc::CLOCK_THREAD_CPUTIME_ID;
+    let mut time = if is_cpu_clock { Duration::ZERO } else { START_UNIX_TIME + get_elapsed_time() };
     if clock_id == libc::CLOCK_MONOTONIC_RAW {
         time += Duration::from_nanos(EVENT_COUNT.fetch_add(1, Relaxed));
     }

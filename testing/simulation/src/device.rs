@@ -5,7 +5,7 @@ pub mod leases;
 pub mod network;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lazypage_client::Platform;
@@ -28,7 +28,8 @@ const DAY_MS: i64 = 24 * 60 * 60 * 1000;
 pub struct Power {
     /// If set, the power fails after this many more disk operations and messages.
     remaining_step_count: Mutex<Option<u32>>,
-    is_disk_full: AtomicBool,
+    /// If set, the disk is full, and a file can grow only to the next multiple of this size.
+    full_disk_block_bytes: Mutex<Option<u64>>,
 }
 
 impl Power {
@@ -141,7 +142,9 @@ impl Machine for SimulatedMachine {
 
 impl FaultyMachine for SimulatedMachine {
     fn set_disk_full(&mut self, is_full: bool) {
-        self.power.is_disk_full.store(is_full, Relaxed);
+        // With large blocks, the journal can still grow while the cache cannot.
+        let draw_block_bytes = || if random_bool(0.3) { 1 } else { 4096 };
+        *self.power.full_disk_block_bytes.lock() = is_full.then(draw_block_bytes);
     }
 
     fn get_token(&self, is_valid: bool) -> String {

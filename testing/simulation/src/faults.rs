@@ -16,6 +16,10 @@ use crate::world::World;
 
 mod outages;
 
+const MAX_SYNC_DELAYS_MS: [u64; 4] = [1, 10, 40, 300];
+/// Above the timeouts of an election, a demotion and a dead node.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(15);
+
 fn choose_value<T>(values: impl IntoIterator<Item = T>) -> Option<T> {
     values.into_iter().choose(&mut rand::rng())
 }
@@ -91,7 +95,7 @@ impl FaultInjector {
         if self.model == FaultModel::LongOutages && random_bool(0.6) {
             return self.inject_outage(node_id).await;
         }
-        match random_range(0..20) {
+        match random_range(0..21) {
             0..3 => self.partition_network(node_id),
             3..7 => self.heal_network(),
             7..9 => world.crash_nodes([node_id]).await,
@@ -107,9 +111,20 @@ impl FaultInjector {
                 world.fail_disk(node_id);
             }
             16 => self.back_up_disks(),
+            17 => self.stall_disk(node_id).await,
             _ => self.change_membership(node_id),
         }
         sleep(random_range(Duration::ZERO..choose_duration([50, 1000, 3000, 3000]))).await;
+    }
+
+    /// Each fsync that starts during this call takes up to [`MAX_STALL_DURATION`].
+    async fn stall_disk(&self, node_id: NodeId) {
+        tracing::info!(node_id, "stalling a disk");
+        self.world.count_event("stalled_disks");
+        let disk = &self.world.disks[&node_id];
+        disk.set_max_sync_delay(MAX_STALL_DURATION);
+        sleep(choose_duration([200, 1000])).await;
+        disk.set_max_sync_delay(choose_duration(MAX_SYNC_DELAYS_MS));
     }
 
     fn back_up_disks(&mut self) {
@@ -230,7 +245,7 @@ impl FaultInjector {
         self.world.network.set_conditions(link);
         self.world.storage.set_faults(storage_error_probability, max_storage_delay);
         for disk in self.world.disks.values() {
-            disk.set_max_sync_delay(choose_duration([1, 10, 40, 300]));
+            disk.set_max_sync_delay(choose_duration(MAX_SYNC_DELAYS_MS));
         }
     }
 
@@ -262,7 +277,10 @@ impl FaultInjector {
         *self.world.device_conditions.lock() = NetworkConditions::default();
         self.world.network.set_conditions(LinkConditions::default());
         self.world.storage.set_faults(0.0, Duration::ZERO);
-        self.world.disks.values().for_each(|disk| disk.set_max_sync_delay(Duration::ZERO));
+        for disk in self.world.disks.values() {
+            disk.set_max_sync_delay(Duration::ZERO);
+            disk.set_failing(false);
+        }
         self.end_outages().await;
     }
 }

@@ -60,10 +60,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == lazypage_node::WORKER_COMMAND) {
-        // Only an inline worker has a further argument.
-        if std::env::args_os().len() > 2 {
-            clock::remove_cpu_limits();
-        }
+        clock::remove_cpu_limits();
         let Err(_) = lazypage_node::run_sql_worker();
         return ExitCode::FAILURE;
     }

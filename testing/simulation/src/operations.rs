@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::faults::{FaultInjector, FaultModel};
 use crate::page_workload::PageWorkload;
-use crate::run::{inject_faults, recover_cluster};
+use crate::run::inject_faults;
 use crate::world::{World, retry_operation};
 
 const FAULT_DURATION: Duration = Duration::from_secs(20);
@@ -55,7 +55,7 @@ async fn run_period(world: &Arc<World>, mut injector: FaultInjector) -> PageWork
     let mut workload = PageWorkload::start(world.clone()).await;
     inject_faults(&mut injector, FAULT_DURATION, 0.0).await;
     workload.stop_clients().await;
-    recover_cluster(world, injector, async || workload.check_final_state().await).await;
+    workload.recover_cluster(injector).await;
     sleep(IDLE_DURATION).await;
     workload
 }

@@ -16,6 +16,8 @@ use tokio::task::JoinSet;
 
 use self::client::{Client, PAGE_BYTES};
 use self::model::VolumeModel;
+use crate::faults::FaultInjector;
+use crate::run::recover_cluster;
 use crate::world::{World, retry_operation};
 
 struct Volume {
@@ -60,6 +62,12 @@ impl PageWorkload {
 
     pub async fn stop_clients(&mut self) {
         self.client_tasks.shutdown().await;
+    }
+
+    /// See [`recover_cluster`]. The clients have stopped.
+    pub async fn recover_cluster(&self, injector: FaultInjector) -> bool {
+        recover_cluster(&self.world, injector, async || {}, async || self.check_final_state().await)
+            .await
     }
 
     /// After a force or a rebuild, reads the successor of each volume. It must be a committed

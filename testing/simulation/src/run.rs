@@ -28,12 +28,21 @@ pub enum WorkloadKind {
     Operations,
     /// They are real replicas that run SQL through the nodes.
     Sql,
+    /// Like `sql`, with most writes on two rows whose rowids are reused, and with reservations.
+    Contention,
     /// One replica writes. It must have no conflict, and the results of plain SQLite.
     SingleWriter,
     /// Like `single-writer`, with several writes on one read token.
     SharedTokens,
     /// One replica resolves its conflicts with another. Every cell of the result is compared.
     Resolutions,
+}
+
+impl WorkloadKind {
+    /// Returns whether its devices are [`Application`](lazypage_sql_checker::Application)s.
+    pub fn has_applications(self) -> bool {
+        matches!(self, Self::Sql | Self::Contention)
+    }
 }
 
 /// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
@@ -52,18 +61,19 @@ pub async fn run_simulation(
             let mut workload = PageWorkload::start(world.clone()).await;
             inject_faults(&mut injector, FAULT_DURATION, 0.0).await;
             workload.stop_clients().await;
-            if !recover_cluster(&world, injector, async || workload.check_final_state().await).await
-            {
+            if !workload.recover_cluster(injector).await {
                 workload.check_serving_shards().await;
                 check_successors(&*rebuild_cluster(&world).await, &workload, true).await;
             }
         }
         WorkloadKind::Operations => run_operations(world.clone()).await,
         kind => {
-            let workload = SqlWorkload::start(world.clone(), kind).await;
+            let mut workload = SqlWorkload::start(world.clone(), kind).await;
             inject_faults(&mut injector, SQL_DURATION, 0.3).await;
             workload.stop_devices();
-            let is_available = recover_cluster(&world, injector, async || Ok(())).await;
+            let drain_outboxes = async || workload.drain_outboxes().await;
+            let is_available =
+                recover_cluster(&world, injector, drain_outboxes, async || Ok(())).await;
             workload.check_history(is_available).await;
             if !is_available {
                 rebuild_cluster(&world).await;
@@ -89,25 +99,30 @@ pub async fn inject_faults(
     }
 }
 
-/// Ends the faults, and waits until `check` succeeds. Returns `false` if a group has halted in a
-/// way that the fault model allows.
+/// Ends the faults, and waits until `check` succeeds, both before and after a restart of all nodes.
+/// `finish_calls` precedes that restart if the cluster is available. Returns `false` if a group has
+/// halted in a way that the fault model allows.
 pub async fn recover_cluster(
     world: &Arc<World>,
     mut injector: FaultInjector,
+    finish_calls: impl AsyncFnOnce(),
     check: impl AsyncFn() -> Result<()>,
 ) -> bool {
     // The restart below would hide a node that is stuck.
     injector.end_faults().await;
     let check_availability = async || {
-        // A node whose disk is failing exits at its next write.
+        // A node may still be exiting after a failure of its disk.
         world.start_stopped_nodes().await;
         world.check_recovery()?;
         for shard_id in 0..world.shard_config.shard_count {
             world.get_leader(shard_id)?.read_barrier().await?;
         }
-        Ok(())
+        check().await
     };
     let availability = retry_operation(check_availability).await.inspect_err(|_| world.log_state());
+    if availability.is_ok() {
+        finish_calls().await;
+    }
     // Restarting empties the caches, so the final reads prove that the objects exist.
     world.crash_nodes(world.disks.keys().copied()).await;
     world.start_stopped_nodes().await;

@@ -107,6 +107,7 @@ pub struct SqlWorkload {
     recorder: Recorder,
     is_stopping: Arc<AtomicBool>,
     device_tasks: Vec<JoinHandle<Device>>,
+    drained_devices: Vec<Device>,
     observer: Arc<tokio::sync::Mutex<Observer>>,
 }
 
@@ -147,6 +148,9 @@ impl SqlWorkload {
             WorkloadKind::Sql => {
                 Workload::generate(VOLUME_NAME, true, recorder.clone(), &mut create_generator())
             }
+            WorkloadKind::Contention => {
+                Workload::generate_contended(VOLUME_NAME, recorder.clone(), &mut create_generator())
+            }
             _ => Workload::generate_exact(VOLUME_NAME, recorder.clone(), &mut create_generator()),
         };
         let transport =
@@ -175,15 +179,19 @@ impl SqlWorkload {
         run_thread(move || loader.load_database()).await;
         let burst_time =
             Duration::from_secs(if random_bool(0.2) { random_range(5..50) } else { u64::MAX });
-        let access = if random_bool(0.3) { Access::Submit } else { Access::Write };
-        if kind != WorkloadKind::Sql {
+        let access = match random_range(0..10) {
+            0..3 => Access::Submit,
+            3..7 if kind == WorkloadKind::Contention => Access::Admin,
+            _ => Access::Write,
+        };
+        if !kind.has_applications() {
             let (world, workload, is_stopping) =
                 (world.clone(), workload.clone(), is_stopping.clone());
             device_tasks.push(tokio::spawn(run_thread(move || {
                 run_exact_workload(kind, world, workload, access, &is_stopping)
             })));
         }
-        for index in (0..DEVICE_COUNT).filter(|_| kind == WorkloadKind::Sql) {
+        for index in (0..DEVICE_COUNT).filter(|_| kind.has_applications()) {
             // Clones have one token. With `submit` access, another one would hide their results.
             let name = format!("device{}", if access == Access::Submit { 0 } else { index % 3 });
             let device = Device::Application(start_device(index, &name, access).await.into());
@@ -201,28 +209,43 @@ impl SqlWorkload {
                 sleep(OBSERVATION_INTERVAL).await;
             }
         });
-        Self { kind, world, workload, recorder, is_stopping, device_tasks, observer }
+        let drained_devices = Vec::new();
+        Self {
+            kind,
+            world,
+            workload,
+            recorder,
+            is_stopping,
+            device_tasks,
+            drained_devices,
+            observer,
+        }
     }
 
     pub fn stop_devices(&self) {
         self.is_stopping.store(true, Relaxed);
     }
 
-    /// Checks the history. If the cluster `is_available`, it first drains every outbox, and then
+    /// Waits until each stopped device has sent its outbox. A stuck sequencer, reservation or worker
+    /// makes that fail.
+    pub async fn drain_outboxes(&mut self) {
+        let drain_outbox = async |task: JoinHandle<Device>| {
+            let mut device = task.await.expect("a panic exits the process");
+            let drain = move || {
+                device.drain_outbox();
+                device
+            };
+            run_thread(drain).await
+        };
+        self.drained_devices = join_all(self.device_tasks.drain(..).map(drain_outbox)).await;
+    }
+
+    /// Checks the history. If the cluster `is_available`, every outbox has been drained, and it
     /// also checks all SQL. Otherwise it checks the SQL of the commits before the halt.
-    pub async fn check_history(self, is_available: bool) {
+    pub async fn check_history(mut self, is_available: bool) {
         let mut last_device = None;
         if is_available {
-            let drain_outbox = async |task: JoinHandle<Device>| {
-                let mut device = task.await.expect("a panic exits the process");
-                let drain = move || {
-                    device.drain_outbox();
-                    device
-                };
-                run_thread(drain).await
-            };
-            let mut device =
-                join_all(self.device_tasks.into_iter().map(drain_outbox)).await.remove(0);
+            let mut device = self.drained_devices.remove(0);
             // A delayed request may still commit a write whose device was restored.
             sleep(MAX_REPLAY_DELAY).await;
             let collect_outcomes = move || {
@@ -234,7 +257,7 @@ impl SqlWorkload {
             last_device = Some(run_thread(collect_outcomes).await);
             let copy_snapshots = async || self.observer.lock().await.copy_new_snapshots().await;
             retry_operation(copy_snapshots).await.expect("the head is readable");
-        } else if self.kind == WorkloadKind::Sql {
+        } else if self.kind.has_applications() {
             // Each call in progress ends with its timeout.
             join_all(self.device_tasks).await;
             audit_observed_commits(&self.workload, &*self.observer.lock().await);

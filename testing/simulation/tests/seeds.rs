@@ -37,6 +37,7 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
         "rollbacks",
         "corruptions",
         "disk_failures",
+        "stalled_disks",
         "overlapping_restarts",
         "final_checks",
         "syncs_on_deposed_leaders",
@@ -96,6 +97,12 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
 }
 
 #[test]
+fn contended_rows_and_reservations_show_no_violation() {
+    let report = run_simulation(&["--workload", "contention", "--seed-count", "16"], "off");
+    assert_counters(&report, &["reserved_writes", "resolved_commits", "compared_named_rows"]);
+}
+
+#[test]
 fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
     let report = run_simulation(&["--workload", "single-writer", "--seed-count", "12"], "off");
     let names = [
@@ -105,6 +112,7 @@ fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
         "serial_background_writes",
         "serial_writes_with_read_tokens",
         "serial_repeated_ids",
+        "serial_connection_writes",
         "serial_crashes",
         "serial_full_disks",
         "serial_refused_tokens",
@@ -120,7 +128,10 @@ fn writes_on_one_read_token_have_no_conflict() {
 #[test]
 fn resolutions_store_the_merge_of_both_devices_in_every_cell() {
     let report = run_simulation(&["--workload", "resolutions", "--seed-count", "24"], "off");
-    assert_counters(&report, &["merged_conflicts", "merged_blocked_writes", "merged_cells"]);
+    assert_counters(
+        &report,
+        &["merged_conflicts", "merged_blocked_writes", "merged_cells", "vacuums"],
+    );
 }
 
 #[test]

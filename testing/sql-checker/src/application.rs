@@ -143,7 +143,8 @@ impl<M: Machine> Application<M> {
         let Hardware { transport, platform, store, token, access } =
             self.machine.start_device(replacement);
         let inner = self.workload.recorder.wrap_transport(transport);
-        let link = Arc::new(Link { inner, max_frame_count: None.into() });
+        let link =
+            Arc::new(Link { inner, workload: self.workload.clone(), max_frame_count: None.into() });
         let mut client = Client::with_platform(link.clone(), &token, platform);
         if self.random.random() {
             client = client.with_early_rows(EarlyRows::Always);

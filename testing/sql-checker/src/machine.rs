@@ -42,7 +42,7 @@ pub trait Machine: Send {
 
 /// A device with the faults that only a simulation can inject.
 pub trait FaultyMachine: Machine {
-    /// While `is_full`, a write that would extend a file fails. The next start ends that.
+    /// While `is_full`, a write that needs another block fails. The next start ends that.
     fn set_disk_full(&mut self, is_full: bool);
 
     /// Returns the device's token, or one that the servers refuse.

@@ -65,6 +65,9 @@ impl Template {
 /// The ids of the initial rows start at 1, and prices and hours are below this too.
 pub const SMALL_VALUE_LIMIT: i64 = 14;
 
+pub const BONUS_TABLE_SQL: &str =
+    "CREATE TABLE bonus (tag, customer_id INTEGER PRIMARY KEY, amount)";
+
 /// Every table but `counter` starts with the column `tag`. Generated columns are named `derived`.
 pub fn generate_schema(random: &mut StdRng) -> Template {
     let mut choose = |options: &[&'static str]| *options.choose(random).unwrap();
@@ -77,7 +80,7 @@ pub fn generate_schema(random: &mut StdRng) -> Template {
         CREATE TABLE job (tag, id {job_key}, customer_id REFERENCES customer ON DELETE {job_action},
             status TEXT, hours INTEGER CHECK (hours < 40), derived AS ({derived}) {storage});
         CREATE TABLE note (tag, job_id REFERENCES job ON DELETE {note_action}, text{note_key});
-        CREATE TABLE bonus (tag, customer_id INTEGER PRIMARY KEY, amount);
+        {BONUS_TABLE_SQL};
         CREATE TABLE counter (name TEXT PRIMARY KEY, value, stamp){counter_kind};
         CREATE TABLE audit (tag, job_id, reference);
         CREATE TABLE part (tag, id INTEGER PRIMARY KEY, label);

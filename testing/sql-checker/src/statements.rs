@@ -1,5 +1,8 @@
 //! Generates the statements of a write from what its device shows.
 
+mod contended;
+
+pub use contended::generate_contended_write;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{

@@ -6,7 +6,7 @@ use lazypage_client::{
     ConflictToken, Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, Value, WriteMode,
     WriteOptions,
 };
-use lazypage_core::PageSize;
+use lazypage_core::{PageSize, script::RowidSequence};
 use lazypage_history::Recorder;
 use lazypage_replica::derive_retry_id;
 use parking_lot::Mutex;
@@ -83,6 +83,8 @@ pub struct Fate {
     pub is_shared: bool,
     /// The snapshots that the write was reported to have made.
     pub reported_lsns: Vec<Lsn>,
+    /// The distinct reservations of rowids that its attempts were sent with.
+    pub rowid_sequences: Vec<RowidSequence>,
     /// The answer of the servers at the end.
     pub outcome: Option<Outcome>,
 }
@@ -117,6 +119,8 @@ pub struct Log {
     pub writes: Vec<Write>,
     /// The write of each id that an attempt may have.
     pub write_indexes: BTreeMap<TransactionId, WriteIndex>,
+    /// The [`Fate::rowid_sequences`] that were sent before their write was added.
+    early_rowid_sequences: Vec<(TransactionId, RowidSequence)>,
     pub views: Vec<View>,
     /// Queries that included no write of their device, by snapshot.
     pub queries: BTreeMap<Lsn, Vec<Query>>,
@@ -134,7 +138,20 @@ impl Log {
         let index = self.writes.len();
         self.write_indexes.extend(ids.take(MAX_ATTEMPT_COUNT).map(|id| (id, index)));
         self.writes.push(write);
+        for (id, sequence) in std::mem::take(&mut self.early_rowid_sequences) {
+            self.add_rowid_sequence(id, sequence);
+        }
         index
+    }
+
+    pub fn add_rowid_sequence(&mut self, id: TransactionId, sequence: RowidSequence) {
+        let Some(index) = self.write_indexes.get(&id) else {
+            return self.early_rowid_sequences.push((id, sequence));
+        };
+        let sequences = &mut self.writes[*index].fate.rowid_sequences;
+        if sequences.iter().all(|it| it.reservation != sequence.reservation) {
+            sequences.push(sequence);
+        }
     }
 
     pub fn find_write_index(&self, id: TransactionId) -> WriteIndex {
@@ -156,6 +173,8 @@ pub struct Workload {
     pub volume_name: String,
     /// Without faults, no call may fail with a transient error.
     pub(crate) has_faults: bool,
+    /// Whether most writes are on two rows.
+    pub(crate) is_contended: bool,
     pub(crate) recorder: Recorder,
     pub(crate) schema: Template,
     pub(crate) log: Mutex<Log>,
@@ -170,13 +189,23 @@ impl Workload {
         recorder: Recorder,
         random: &mut StdRng,
     ) -> Arc<Self> {
-        Self::from_schema(volume_name, has_faults, recorder, generate_schema(random))
+        Self::from_schema(volume_name, has_faults, recorder, generate_schema(random)).into()
+    }
+
+    /// Like [`Self::generate`] under faults. Most writes change, delete or reinsert one of two rows.
+    pub fn generate_contended(
+        volume_name: &str,
+        recorder: Recorder,
+        random: &mut StdRng,
+    ) -> Arc<Self> {
+        let workload = Self::from_schema(volume_name, true, recorder, generate_schema(random));
+        Self { is_contended: true, ..workload }.into()
     }
 
     /// Like [`Self::generate`], for a [`SingleWriter`](crate::SingleWriter) or a
     /// [`ResolvingWriter`](crate::ResolvingWriter) under faults.
     pub fn generate_exact(volume_name: &str, recorder: Recorder, random: &mut StdRng) -> Arc<Self> {
-        Self::from_schema(volume_name, true, recorder, crate::exact::generate_schema(random))
+        Self::from_schema(volume_name, true, recorder, crate::exact::generate_schema(random)).into()
     }
 
     fn from_schema(
@@ -184,17 +213,18 @@ impl Workload {
         has_faults: bool,
         recorder: Recorder,
         schema: Template,
-    ) -> Arc<Self> {
+    ) -> Self {
         let initial_file = build_database_file(&schema.render_for_device());
         let volume_name = volume_name.into();
-        Arc::new(Self {
+        Self {
             volume_name,
             has_faults,
+            is_contended: false,
             recorder,
             schema,
             log: Mutex::default(),
             initial_file,
-        })
+        }
     }
 
     /// Returns the page size with which the caller must create the volume.

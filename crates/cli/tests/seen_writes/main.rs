@@ -11,6 +11,7 @@ use lazypage_sql_checker::{ClusterRun, check_volumes};
 
 const THREAD_COUNT: usize = 4;
 const STEP_COUNT: usize = 50;
+const MAX_EXTRA_BATCH_COUNT: usize = 24;
 
 fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap())
@@ -32,13 +33,26 @@ fn accepted_writes_equal_their_local_runs_and_a_serial_run() {
         step_count: STEP_COUNT,
         duration: Duration::ZERO,
     };
-    let (coverage, failed_seeds) = check_volumes(&run, "volume", seeds.clone(), THREAD_COUNT);
-    eprintln!("{coverage:#?}");
-    assert!(failed_seeds.is_empty(), "these seeds failed: {failed_seeds:?}");
-    // Refusals or missing pages must not have made the checks vacuous.
-    assert_eq!(coverage["audited_commits"], coverage["sql_commits"]);
-    if seeds.count() >= 32 {
-        assert!(coverage.values().all(|count| *count > 0));
+    let check_seeds = |seeds| {
+        let (coverage, failed_seeds) = check_volumes(&run, "volume", seeds, THREAD_COUNT);
+        eprintln!("{coverage:#?}");
+        assert!(failed_seeds.is_empty(), "these seeds failed: {failed_seeds:?}");
+        // Refusals or missing pages must not have made the checks vacuous.
+        assert_eq!(coverage["audited_commits"], coverage["sql_commits"]);
+        coverage
+    };
+    let coverage = check_seeds(seeds.clone());
+    if seeds.clone().count() >= 32 {
+        // Timing decides how often a rare situation occurs, so further seeds run until each has.
+        let mut missing_names = Vec::from_iter(coverage.keys().filter(|it| coverage[*it] == 0));
+        for first_seed in (seeds.end..).step_by(THREAD_COUNT).take(MAX_EXTRA_BATCH_COUNT) {
+            if missing_names.is_empty() {
+                break;
+            }
+            let extra_coverage = check_seeds(first_seed..first_seed + THREAD_COUNT as u64);
+            missing_names.retain(|it| extra_coverage.get(*it).is_none_or(|count| *count == 0));
+        }
+        assert!(missing_names.is_empty(), "these counters are 0: {missing_names:?}");
         assert!(coverage["sql_commits"] > coverage["writes"] / 2);
         for name in ["local_runs_compared_on_whole_volumes", "local_runs_compared_on_pinned_tables"]
         {

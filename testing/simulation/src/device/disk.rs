@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use lazypage_client::{DeviceFile, DeviceStore, Result};
 use lazypage_core::error;
@@ -123,8 +122,8 @@ impl DeviceFile for File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        if self.disk.power.is_disk_full.load(Relaxed)
-            && offset + bytes.len() as u64 > self.get_length()?
+        if let Some(block_bytes) = *self.disk.power.full_disk_block_bytes.lock()
+            && offset + bytes.len() as u64 > self.get_length()?.next_multiple_of(block_bytes)
         {
             return Err(error!(Io, "file {}: the disk is full", self.name));
         }

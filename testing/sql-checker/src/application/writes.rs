@@ -12,7 +12,7 @@ use crate::{
     content::Row,
     machine::Machine,
     schema::Template,
-    statements::generate_write,
+    statements::{generate_contended_write, generate_write},
     workload::{Fate, Write},
 };
 
@@ -40,16 +40,20 @@ impl<M: Machine> Application<M> {
     fn draw_options(&mut self, is_offline: bool) -> WriteOptions {
         let mode = match self.random.random_range(0..12) {
             0 => WriteMode::Script,
+            4 | 5 if self.workload.is_contended => WriteMode::Script,
             1..4 if !is_offline && self.may_write_pages() => WriteMode::Strict,
             _ => WriteMode::Checked,
         };
         let retry = !is_offline && self.random.random_ratio(1, 6);
+        let may_reserve = self.workload.is_contended && self.get_process().access == Access::Admin;
+        let reserve = may_reserve && !is_offline && self.random.random_ratio(1, 4);
         // A call that retries may fail without naming its write.
-        let is_id_supplied = retry || self.random.random_ratio(1, 10);
+        let is_id_supplied = retry || reserve || self.random.random_ratio(1, 10);
         let transaction_id = is_id_supplied.then(|| TransactionId(self.random.random()));
         let requires_earlier_writes = self.random.random_ratio(1, 30);
         WriteOptions {
             retry,
+            reserve,
             requires_earlier_writes,
             transaction_id,
             ..WriteOptions::default().with_mode(mode)
@@ -76,8 +80,9 @@ impl<M: Machine> Application<M> {
             log.generated_count
         };
         let may_change_schema = self.may_write_pages();
-        let statements =
-            generate_write(&mut self.random, &self.view, write_number, may_change_schema);
+        let is_contended = self.workload.is_contended && self.random.random_ratio(3, 4);
+        let generate = if is_contended { generate_contended_write } else { generate_write };
+        let statements = generate(&mut self.random, &self.view, write_number, may_change_schema);
         let has_large_value = statements.iter().any(|it| !it.list_parameters().is_empty());
         options.is_background = has_large_value && self.random.random();
         let render_statement = |template: &Template| {
@@ -88,7 +93,9 @@ impl<M: Machine> Application<M> {
         tracing::trace!(device = self.index, is_offline, ?mode, ?statements, "submitting");
         self.set_offline(is_offline);
         let submission = match is_interactive && mode != WriteMode::Script {
-            _ if options.retry => Ok(self.execute_with_retries(&rendered, &options)),
+            _ if options.retry || options.reserve => {
+                Ok(self.execute_with_retries(&rendered, &options))
+            }
             true => self.submit_transaction(&rendered, &options),
             false => (self.get_replica().submit_script(&build_script(&rendered), &options))
                 .map(|pending| self.finish_submission(pending, None)),
@@ -151,7 +158,12 @@ impl<M: Machine> Application<M> {
         let result = self.get_replica().execute_script(&build_script(statements), options);
         let may_be_dropped = match &result {
             Ok(result) if result.status == WriteStatus::Read => return None,
-            Ok(_) => false,
+            Ok(_) => {
+                if options.reserve {
+                    self.count_event("reserved_writes");
+                }
+                false
+            }
             Err(error) => !is_refusal(error) && error.transaction_id.is_none(),
         };
         let fate = Fate { may_be_dropped, ..self.describe_result(id, result) };

@@ -22,34 +22,33 @@ pub(super) fn collect_inserted_rowids(changes: &Changes) -> RowidsByTag {
     rowids
 }
 
-/// A replica has this many consecutive rowids in each block.
-const BLOCK_SIZE: i64 = 16;
-/// A server assigns only the offsets from this one on, in lanes of `LANE_SIZE`.
-const FIRST_SERVER_OFFSET: i64 = 8;
-const LANE_SIZE: i64 = 4;
+/// Returns the reserved id that `rowid` is or substitutes, or `None` for a surplus id.
+fn find_reserved_rowid(write: &Write, rowid: i64) -> Option<i64> {
+    write.fate.rowid_sequences.iter().find_map(|sequence| {
+        let substituted = rowid - sequence.get_substitute_rowid(0);
+        [rowid, substituted].into_iter().find(|it| sequence.is_reserved_rowid(*it))
+    })
+}
 
-/// Returns the orders in which the rows of one tag may have taken the ascending `rowids`, starting
-/// with that order. Only one that `is_assigned_by_server` can precede lower ones, of other lanes.
+/// Returns the orders in which statements that insert `row_counts` rows may have taken the ids.
+/// Each takes the next of `reserved`, and then the next of `surplus` (K289).
 fn list_permitted_orders(
-    rowids: &[i64],
-    is_assigned_by_server: &impl Fn(i64) -> bool,
+    reserved: &[i64],
+    surplus: &[i64],
+    row_counts: &[usize],
 ) -> VecDeque<VecDeque<i64>> {
-    if rowids.is_empty() {
-        return [VecDeque::new()].into();
+    let Some((&row_count, later_counts)) = row_counts.split_first() else {
+        return [[reserved, surplus].concat().into()].into();
+    };
+    let mut orders = VecDeque::new();
+    for surplus_count in row_count.saturating_sub(reserved.len())..=row_count.min(surplus.len()) {
+        let (reserved, later_reserved) = reserved.split_at(row_count - surplus_count);
+        let (surplus, later_surplus) = surplus.split_at(surplus_count);
+        for later in list_permitted_orders(later_reserved, later_surplus, later_counts) {
+            orders.push_back(reserved.iter().chain(surplus).copied().chain(later).collect());
+        }
     }
-    let may_be_first = |&index: &usize| {
-        index == 0
-            || (is_assigned_by_server(rowids[index])
-                && rowids[index] / LANE_SIZE > rowids[index - 1] / LANE_SIZE)
-    };
-    let list_orders_from = |index: usize| {
-        let mut remaining = rowids.to_vec();
-        let first = remaining.remove(index);
-        let mut orders = list_permitted_orders(&remaining, is_assigned_by_server);
-        orders.iter_mut().for_each(|order| order.push_front(first));
-        orders
-    };
-    (0..rowids.len()).filter(may_be_first).flat_map(list_orders_from).collect()
+    orders
 }
 
 /// Runs `write` on `database`, and returns how the result differs from `committed`.
@@ -60,16 +59,23 @@ pub(super) fn compare_with_serial_run(
     committed: &Content,
 ) -> Changes {
     let shown_rowids = write.local_changes.as_ref().map(collect_inserted_rowids);
+    let committed_rowids = collect_inserted_rowids(changes);
+    database.connection.execute_batch("BEGIN").unwrap();
+    let remaining_rowids = run_statements(database, write, committed_rowids.clone());
+    database.connection.execute_batch("ROLLBACK").unwrap();
     let mut orders_by_tag = BTreeMap::new();
-    for (key, mut rowids) in collect_inserted_rowids(changes) {
+    for (key, rowids) in committed_rowids {
         let shown = shown_rowids.as_ref().and_then(|it| it.get(&key));
-        let is_assigned_by_server = |rowid: i64| {
-            !write.is_checked()
-                && rowid % BLOCK_SIZE >= FIRST_SERVER_OFFSET
-                && !shown.is_some_and(|it| it.contains(&rowid))
+        let find_reserved = |rowid: &i64| {
+            let is_final = write.is_checked() || shown.is_some_and(|it| it.contains(rowid));
+            if is_final { Some(*rowid) } else { find_reserved_rowid(write, *rowid) }
         };
-        let orders = list_permitted_orders(rowids.make_contiguous(), &is_assigned_by_server);
-        orders_by_tag.insert(key, orders);
+        let (mut reserved, surplus): (Vec<_>, Vec<_>) =
+            rowids.into_iter().partition(|it| find_reserved(it).is_some());
+        reserved.sort_by_key(find_reserved);
+        let row_counts: Vec<_> =
+            remaining_rowids.windows(2).map(|it| it[0][&key].len() - it[1][&key].len()).collect();
+        orders_by_tag.insert(key, list_permitted_orders(&reserved, &surplus, &row_counts));
     }
     loop {
         let rowids = orders_by_tag.iter().map(|(key, orders)| (key.clone(), orders[0].clone()));
@@ -93,16 +99,22 @@ pub(super) fn compare_with_serial_run(
     }
 }
 
-/// Runs the statements of `write` in plain SQLite, where new rows take `rowids`.
-fn run_statements(database: &PlainDatabase, write: &Write, rowids: RowidsByTag) {
+/// Runs the statements of `write` in plain SQLite, where new rows take `rowids`. Returns the ids
+/// that remain before each statement, and at the end.
+fn run_statements(
+    database: &PlainDatabase,
+    write: &Write,
+    rowids: RowidsByTag,
+) -> Vec<RowidsByTag> {
+    let mut remaining_rowids = vec![rowids.clone()];
     *database.rowids.lock() = rowids;
     for (index, statement) in write.statements.iter().enumerate() {
-        let rowids_before = database.rowids.lock().clone();
         let result = database
             .run_statement(&statement.render_for_plain_sqlite(), &statement.list_parameters());
         if result.is_err() {
-            *database.rowids.lock() = rowids_before;
+            *database.rowids.lock() = remaining_rowids[index].clone();
         }
+        remaining_rowids.push(database.rowids.lock().clone());
         match write.results.as_ref().filter(|_| write.is_checked()) {
             Some(results) => {
                 // RETURNING has no defined order.
@@ -120,11 +132,16 @@ fn run_statements(database: &PlainDatabase, write: &Write, rowids: RowidsByTag) 
             None => assert!(result.is_ok(), "P9: {result:?} for statement {index} of {write:?}"),
         }
     }
+    remaining_rowids
 }
 
 #[cfg(test)]
 mod tests {
-    use lazypage_client::{TransactionId, WriteMode};
+    use lazypage_client::{
+        TransactionId,
+        WriteMode::{self, Checked, Script},
+    };
+    use lazypage_core::script::{RowidAllocator, RowidSequence};
     use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -134,52 +151,69 @@ mod tests {
         workload::Fate,
     };
 
-    const RESERVED_ROWID: i64 = 1 << 44;
-    const SURPLUS_ROWID: i64 = RESERVED_ROWID + (1 << 20) + FIRST_SERVER_OFFSET;
+    const BLOCK_DISTANCE: i64 = 1 << 20;
+    /// The first id of a reservation of two blocks.
+    const RESERVED: i64 = 1 << 44;
+    const SUBSTITUTE: i64 = RESERVED + 8;
+    const SURPLUS: i64 = RESERVED + 2 * BLOCK_DISTANCE + 8;
 
-    /// Returns whether the checker accepts that two statements gave their rows `rowids`, after the
-    /// device had shown `shown_rowids`.
-    fn is_accepted(mode: WriteMode, rowids: [i64; 2], shown_rowids: &[i64]) -> bool {
+    /// Returns whether the checker accepts that each statement gave its rows one element of
+    /// `rowids`, after the device had shown `shown_rowids`.
+    fn is_accepted(mode: WriteMode, rowids: &[&[i64]], shown_rowids: Option<&[i64]>) -> bool {
         let schema = generate_schema(&mut StdRng::seed_from_u64(0)).render_for_device();
         let pages = [build_database_file(&schema).into()];
-        let format_insert = |rowid: &str, index: usize| {
-            format!("INSERT INTO audit (rowid, tag, reference) VALUES ({rowid}, 'u', {index})")
-        };
+        let format_insert =
+            |rows: String| format!("INSERT INTO audit (rowid, tag, reference) VALUES {rows}");
         let previous = PlainDatabase::open(&pages);
         let insert_rows = |rowids: &[i64]| {
             let database = PlainDatabase::open(&pages);
-            for (index, rowid) in rowids.iter().enumerate() {
-                database.query_rows(&format_insert(&rowid.to_string(), index)).unwrap();
+            for rowid in rowids {
+                database.query_rows(&format_insert(format!("({rowid}, 'u', {rowid})"))).unwrap();
             }
             let content = database.read_content();
             (previous.read_content().list_changes(&content), content)
         };
+        let build_statement = |rowids: &&[i64]| {
+            let rows = rowids.iter().map(|it| format!("(<<audit:'u'>>, 'u', {it})"));
+            Template(format_insert(Vec::from_iter(rows).join(", ")))
+        };
+        let mut sequence = RowidSequence::default();
+        sequence.reserve_blocks(&RowidAllocator::new(0), 2).unwrap();
         let write = Write {
             id: TransactionId([0; 16]),
             device_index: 0,
             mode,
-            statements: [0, 1].map(|it| Template(format_insert("<<audit:'u'>>", it))).into(),
+            statements: rowids.iter().map(build_statement).collect(),
             based_on: None,
             results: None,
-            local_changes: Some(insert_rows(shown_rowids).0),
+            local_changes: shown_rowids.map(|it| insert_rows(it).0),
             named_rows: Vec::new(),
             seen_writes: Vec::new(),
-            fate: Fate::default(),
+            fate: Fate { rowid_sequences: vec![sequence], ..Fate::default() },
         };
-        let (changes, committed) = insert_rows(&rowids);
+        let (changes, committed) = insert_rows(&rowids.concat());
         compare_with_serial_run(&previous, &write, &changes, &committed).is_empty()
     }
 
     #[test]
-    fn only_a_rowid_that_the_server_assigned_may_precede_a_lower_one() {
-        use WriteMode::{Checked, Script};
-        let (reserved, surplus) = (RESERVED_ROWID, SURPLUS_ROWID);
-        assert!(is_accepted(Script, [reserved, surplus], &[reserved]));
-        assert!(is_accepted(Script, [surplus, reserved], &[reserved]));
-        assert!(is_accepted(Script, [reserved + FIRST_SERVER_OFFSET, reserved + 1], &[]));
-        assert!(!is_accepted(Checked, [surplus, reserved], &[reserved]));
-        assert!(!is_accepted(Script, [surplus, reserved], &[reserved, surplus]));
-        assert!(!is_accepted(Script, [reserved + 1, reserved], &[]));
-        assert!(!is_accepted(Script, [surplus + 1, surplus], &[]));
+    fn surplus_rowid_precedes_only_the_reserved_ones_of_later_statements() {
+        for shown in [Some(&[RESERVED][..]), None] {
+            assert!(is_accepted(Script, &[&[RESERVED], &[SURPLUS]], shown));
+            assert!(is_accepted(Script, &[&[SURPLUS], &[RESERVED]], shown));
+            assert!(is_accepted(Script, &[&[SURPLUS], &[RESERVED, SURPLUS + 1]], shown));
+            assert!(!is_accepted(Checked, &[&[SURPLUS], &[RESERVED]], shown));
+            assert!(!is_accepted(Script, &[&[SURPLUS, RESERVED]], shown));
+            assert!(!is_accepted(Script, &[&[RESERVED + 1], &[RESERVED]], shown));
+            assert!(!is_accepted(Script, &[&[SURPLUS + 1], &[SURPLUS]], shown));
+            assert!(!is_accepted(Script, &[&[SURPLUS + BLOCK_DISTANCE], &[SURPLUS]], shown));
+        }
+        assert!(!is_accepted(Script, &[&[SURPLUS], &[RESERVED]], Some(&[RESERVED, SURPLUS])));
+    }
+
+    #[test]
+    fn substitute_rowid_has_the_position_of_its_reserved_one() {
+        assert!(is_accepted(Script, &[&[SUBSTITUTE, RESERVED + 1]], None));
+        assert!(!is_accepted(Script, &[&[SUBSTITUTE + 1], &[RESERVED]], None));
+        assert!(!is_accepted(Script, &[&[SUBSTITUTE + BLOCK_DISTANCE], &[RESERVED]], None));
     }
 }

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
-    Client, EarlyRows, Error, ErrorKind, Replica, ReplicaOptions, Result, SyncReport, WriteState,
+    Client, EarlyRows, Error, ErrorKind, Replica, ReplicaOptions, Result, SyncReport, WriteMode,
+    WriteOptions, WriteState,
 };
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
@@ -57,7 +58,8 @@ impl<M: FaultyMachine> Device<M> {
         self.stop_process();
         let Hardware { transport, platform, store, token, .. } = self.machine.start_device(None);
         let inner = self.workload.recorder.wrap_transport(transport);
-        let link = Arc::new(Link { inner, max_frame_count: None.into() });
+        let link =
+            Arc::new(Link { inner, workload: self.workload.clone(), max_frame_count: None.into() });
         let timeout = Duration::from_millis(*FAULT_TIMEOUTS_MS.choose(&mut self.random).unwrap());
         let mut client =
             Client::with_platform(link.clone(), &token, platform).with_timeout(timeout);
@@ -138,6 +140,17 @@ impl<M: FaultyMachine> Device<M> {
             panic!("P5: a sync has succeeded, and write {} is still queued", write.transaction_id);
         }
         report
+    }
+
+    /// It changes no row, so a model need not know whether it commits.
+    pub fn run_vacuum(&self) {
+        tracing::debug!("running VACUUM");
+        let options = WriteOptions::default().with_mode(WriteMode::Strict);
+        match self.get_replica().execute("VACUUM", &[], &options) {
+            Ok(_) => self.count_event("vacuums", true),
+            Err(error) if error.message.contains("the token has submit access") => {}
+            Err(error) => self.check_error(&error),
+        }
     }
 
     /// Syncs, and loses the reply after at most two frames.

@@ -217,6 +217,11 @@ impl<M: FaultyMachine> ResolvingWriter<M> {
             Self::queue_writes(&mut self.device, &mut self.write_count, true);
         let (theirs, ..) = Self::queue_writes(&mut self.rival, &mut self.write_count, false);
         assert_eq!(self.rival.send_outbox().refused, [], "P8: nothing has changed");
+        // Afterwards the server cannot tell whether a rowid has been reused.
+        if self.rival.random.random_ratio(1, 4) {
+            self.rival.run_vacuum();
+            assert_eq!(self.rival.send_outbox().refused, [], "P8: nothing has changed");
+        }
         let (chosen_values, listed_rows) = Default::default();
         let mut merge = Merge { base, mine, theirs, deleted_rows, chosen_values, listed_rows };
         for resolution_count in 0.. {

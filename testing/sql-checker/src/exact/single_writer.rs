@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lazypage_client::{
-    ReadOptions, ReadToken, Rows, Script, TransactionId, Value, WriteMode, WriteOptions,
-    WriteResult, WriteStatus, parse_script,
+    Connection, ConnectionOptions, Parameters, ReadOptions, ReadToken, Rows, Script, Statement,
+    TransactionId, Value, WriteMode, WriteOptions, WriteResult, WriteStatus, parse_script,
 };
 use rand::{Rng, rngs::StdRng};
 
@@ -129,7 +129,7 @@ impl<M: FaultyMachine> SingleWriter<M> {
             4 => self.device.restart_process(),
             5 => self.repeat_write(),
             6 => self.repeat_write_once(),
-            18 if !is_offline => self.run_vacuum(),
+            18 if !is_offline => self.device.run_vacuum(),
             7..14 => {
                 let sql = self.create_generator().generate_query();
                 self.read_token = self.run_query(sql);
@@ -170,17 +170,6 @@ impl<M: FaultyMachine> SingleWriter<M> {
         let differences =
             format_differences(&self.device.repeat_until_success(read_replica), &self.tables);
         assert!(differences.is_empty(), "P9: on the device, {differences:?}");
-    }
-
-    /// It changes no row, so the model need not know whether it commits.
-    fn run_vacuum(&mut self) {
-        tracing::debug!("running VACUUM");
-        let options = WriteOptions::default().with_mode(WriteMode::Strict);
-        match self.device.get_replica().execute("VACUUM", &[], &options) {
-            Ok(_) => self.device.count_event("serial_vacuums", true),
-            Err(error) if error.message.contains("the token has submit access") => {}
-            Err(error) => self.device.check_error(&error),
-        }
     }
 
     /// Sends every write, and waits for the end of the faults if necessary.
@@ -307,6 +296,10 @@ impl<M: FaultyMachine> SingleWriter<M> {
             .unwrap();
         self.tables = read_model(&self.model);
         self.read_token.take_if(|_| !self.shares_read_tokens);
+        // No request for pages can carry so large a write, so the server's rows would lack it.
+        if is_accepted && write.has_large_value() && self.device.random.random() {
+            self.compare_tables();
+        }
     }
 
     /// Returns whether the device has accepted `call`.
@@ -328,6 +321,13 @@ impl<M: FaultyMachine> SingleWriter<M> {
             self.device.count_event("serial_crashes", true);
             return true;
         }
+        let has_bind = call.script.statements.iter().any(|it| !it.bind.is_empty());
+        if call.options.mode != Some(WriteMode::Script)
+            && !has_bind
+            && self.device.random.random_ratio(1, 4)
+        {
+            return self.run_on_connection(call);
+        }
         let pending = self.device.get_replica().submit_script(&call.script, &call.options);
         let Ok(pending) = pending.inspect_err(|error| self.device.check_error(error)) else {
             return false;
@@ -348,6 +348,30 @@ impl<M: FaultyMachine> SingleWriter<M> {
         self.device.count_event("serial_background_writes", call.options.is_background);
         self.device.count_event("serial_writes_with_read_tokens", call.options.based_on.is_some());
         true
+    }
+
+    /// Runs `call` one statement at a time, as the bindings do. Returns whether the device has
+    /// accepted it.
+    fn run_on_connection(&mut self, call: &Call) -> bool {
+        let options =
+            ConnectionOptions { write_options: call.options.clone(), ..Default::default() };
+        let mut connection = Connection::new(self.device.get_replica().clone(), options);
+        let mut rows = Rows::default();
+        let result = connection.execute_batch("BEGIN").and_then(|()| {
+            for Statement { sql, parameters, .. } in &call.script.statements {
+                let positional = parameters.clone();
+                rows = connection.execute(sql, Parameters::Positional(positional))?.rows;
+            }
+            connection.commit()
+        });
+        tracing::debug!(?result, "ran on a connection");
+        let is_accepted = result.as_ref().err().is_none_or(|error| error.is_queued);
+        if is_accepted && !rows.is_truncated {
+            self.check_rows(&rows, &call.expected_rows, &call.script);
+        }
+        result.map(drop).unwrap_or_else(|error| self.device.check_error(&error));
+        self.device.count_event("serial_connection_writes", is_accepted);
+        is_accepted
     }
 
     /// Compares the head, which `observer` has reached, with plain SQLite's result.
