@@ -27,7 +27,7 @@ fn compute_table_key(name: &str) -> u64 {
     xxh3_64(name.to_ascii_lowercase().as_bytes())
 }
 
-/// Every change writes this key. Only a large write uses it.
+/// Every change writes this key. Only a large write, and a DROP of the table or a column, use it.
 fn compute_any_row_key(table_key: u64) -> u64 {
     ValueRef::Null.compute_hash(table_key)
 }
@@ -87,6 +87,8 @@ impl WriteSetRecorder {
         add_rowid_keys(&mut self.used_keys, sql, arguments.iter().copied());
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
         self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
+        let discarded_keys = accesses.discarded_tables.iter().map(|name| compute_table_key(name));
+        self.used_keys.extend(discarded_keys.map(compute_any_row_key));
     }
 
     /// Notes a write that `row_changes` cannot describe.
