@@ -9,6 +9,7 @@ use lazypage_core::script::{
 };
 use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
+use crate::assignment_history::AssignmentHistory;
 use crate::authorizer::{Accesses, check_table_permission};
 use crate::comparison::{ComparedRowids, Comparison, TableDigest};
 use crate::effects::EffectTracker;
@@ -123,6 +124,7 @@ pub struct ChangeTracker {
     pub statement: Option<TrackedStatement>,
     pub rowids: RowidAssigner,
     pub rowid_changes: RowidChanges,
+    pub assignment_history: AssignmentHistory,
     pub effects: Option<EffectTracker>,
     /// Set in the recording modes.
     pub recorder: Option<WriteSetRecorder>,
@@ -147,6 +149,7 @@ impl ChangeTracker {
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
             rowid_changes: RowidChanges::create_empty(),
+            assignment_history: AssignmentHistory::default(),
             effects: EffectTracker::new(script, options),
             recorder: options
                 .mode

@@ -3,6 +3,7 @@
 //! A [`Connection`] never writes to its source: a transaction ends in an [`Execution`] that holds
 //! the changed pages. `docs/write-modes.md` describes what the [`RunMode`]s guarantee.
 
+mod assignment_history;
 mod authorizer;
 mod budget;
 mod catalog;

@@ -228,11 +228,9 @@ impl Transaction {
     fn handle_transaction_end(&mut self, session: &mut Session, is_commit: bool) {
         session.handle_transaction_end();
         self.has_pending_work = false;
-        let mut tracker = session.handle.callbacks.tracker.borrow_mut();
+        let tracker = &mut *session.handle.callbacks.tracker.borrow_mut();
         tracker.rowids.sequential_names = None;
-        if !is_commit {
-            tracker.rowid_changes.handle_rollback();
-        }
+        tracker.assignment_history.end_transaction(&mut tracker.rowid_changes, is_commit);
         tracker.recorder.iter_mut().for_each(|it| it.row_changes.end_transaction(is_commit));
     }
 

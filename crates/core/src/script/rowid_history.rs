@@ -88,6 +88,10 @@ pub struct RowidChanges {
     pub removes_table: bool,
 }
 
+/// The result of [`RowidChanges::save_assignments`]: ranges, each with the index of its table's entry.
+#[derive(Clone, Debug, Default)]
+pub struct SavedAssignments(Vec<(usize, Bounds)>);
+
 impl RowidChanges {
     /// Returns the changes of a commit that has inserted and deleted no row so far.
     pub fn create_empty() -> Self {
@@ -115,9 +119,20 @@ impl RowidChanges {
         self.tables.iter().any(|changes| changes.assigned.is_some())
     }
 
-    /// Drops the assignments so far, since a rollback may have restored the earlier rows.
-    pub fn handle_rollback(&mut self) {
+    /// Returns the assignments so far.
+    pub fn save_assignments(&self) -> SavedAssignments {
+        let tables = self.tables.iter().enumerate();
+        SavedAssignments(tables.filter_map(|(index, it)| Some((index, it.assigned?))).collect())
+    }
+
+    /// Drops the assignments since `saved`, because a rollback may have restored the earlier rows.
+    pub fn restore_assignments(&mut self, saved: &SavedAssignments) {
         self.tables.iter_mut().for_each(|changes| changes.assigned = None);
+        for &(index, assigned) in &saved.0 {
+            if let Some(changes) = self.tables.get_mut(index) {
+                changes.assigned = Some(assigned);
+            }
+        }
     }
 
     /// Returns whether [`Self::add_insert`] may have received `rowid`.
@@ -185,12 +200,18 @@ struct TableHistory {
     deleted: Bounds,
     /// Inserts within `deleted`, each with the LSN of its commit, ascending.
     reuses: Vec<(Lsn, Bounds)>,
-    /// Likewise for the latest assignments, without the rowids that a later insert has taken.
+    /// Likewise for the latest assignments, without the rowids that a later insert has found free.
     #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(Lsn, Bounds)>,
 }
 
 impl TableHistory {
+    fn remove_assignments(&mut self, removed: Bounds) {
+        let remainders = (self.assignments.iter())
+            .flat_map(|(lsn, range)| range.subtract(removed).map(|it| (*lsn, it)));
+        self.assignments = remainders.take(MAX_REUSE_COUNT).collect();
+    }
+
     fn add_reuse(&mut self, lsn: Lsn, reused: Bounds) {
         // Every base that precedes an earlier reuse precedes this one too.
         self.reuses.retain(|(_, range)| range.intersect(reused) != Some(*range));
@@ -256,13 +277,18 @@ impl RowidHistory {
                 history.deleted = history.deleted.merge(Some(deleted));
             }
             let Some(history) = self.tables.get_mut(&table) else { continue };
-            let deleted = history.deleted;
+            let all_deleted = history.deleted;
             for reused in
-                inserted.into_iter().chain(repeated).filter_map(|it| it.intersect(deleted))
+                inserted.into_iter().chain(repeated).filter_map(|it| it.intersect(all_deleted))
             {
-                let remainders = (history.assignments.iter())
-                    .flat_map(|(lsn, range)| range.subtract(reused).map(|it| (*lsn, it)));
-                history.assignments = remainders.take(MAX_REUSE_COUNT).collect();
+                // A queued write may have inserted a free rowid, and its successors have seen that row.
+                // A row that only replaces another is still not the original.
+                match deleted {
+                    Some(deleted) => {
+                        reused.subtract(deleted).for_each(|it| history.remove_assignments(it))
+                    }
+                    None => history.remove_assignments(reused),
+                }
                 history.add_reuse(lsn, reused);
             }
         }
@@ -276,11 +302,12 @@ impl RowidHistory {
                 self.tables.remove(&table);
             }
             self.replacement_lsns.extend(is_replaced.then_some((table, lsn)));
-            if let Some(TableHistory { deleted, assignments, .. }) = self.tables.get_mut(&table)
-                && let Some(reassigned) = assigned.and_then(|it| it.intersect(*deleted))
+            if let Some(history) = self.tables.get_mut(&table)
+                && let Some(reassigned) = assigned.and_then(|it| it.intersect(history.deleted))
             {
-                assignments.insert(0, (lsn, reassigned));
-                assignments.truncate(MAX_REUSE_COUNT);
+                history.remove_assignments(reassigned);
+                history.assignments.insert(0, (lsn, reassigned));
+                history.assignments.truncate(MAX_REUSE_COUNT);
             }
         }
         if !changes.is_known || self.tables.len().max(self.replacement_lsns.len()) > MAX_TABLE_COUNT

@@ -160,7 +160,6 @@ impl Transaction {
         match prepared.verb {
             _ if edits_schema => *rowid_changes = RowidChanges::default(),
             Verb::Vacuum => *rowid_changes = RowidChanges::default(),
-            Verb::RollbackToSavepoint => rowid_changes.handle_rollback(),
             Verb::Rename => {
                 let name = tokenize(&step.statement.sql).filter(|it| it.text != ";").last();
                 name.inspect(|name| rowid_changes.add_replaced_table(&unquote_token(name.text)));

@@ -13,7 +13,7 @@ use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;
 use crate::catalog::SchemaChange;
-use crate::changes::{TrackedStatement, contains_placeholder};
+use crate::changes::{ChangeTracker, TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
 use crate::lexer::Verb;
@@ -171,8 +171,13 @@ pub fn run_step<'a>(
             _ => recorder.row_changes.end_statement(),
         }
     }
-    if !matches!(result, Ok(Effects { sql_failure: None, .. })) {
-        tracker.rowid_changes.handle_rollback();
+    let ChangeTracker { assignment_history, rowid_changes, .. } = &mut *tracker;
+    match result {
+        Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }) => {
+            assignment_history.roll_back_statement(rowid_changes)
+        }
+        _ => assignment_history
+            .end_statement(rowid_changes, step.prepared.accesses.savepoint.as_ref()),
     }
     let mut effects = result?;
     drop(tracker);

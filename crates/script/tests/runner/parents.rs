@@ -184,6 +184,32 @@ fn generated_parent_key_is_followed_to_its_rowid() {
 }
 
 #[test]
+fn reassignment_is_forgotten_only_by_its_own_rollback() {
+    let schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, customer);
+        INSERT INTO job VALUES (1, 'Baker'); CREATE TABLE note (text)";
+    // A transaction that changes no page is no commit, so each also inserts a note.
+    let reuse_sql = "NOTE; DELETE FROM job; INSERT INTO job (customer) VALUES ('Baker')";
+    for (commits, expected) in [
+        ("REUSE", true),
+        ("REUSE; SAVEPOINT a; NOTE; ROLLBACK TO a; RELEASE a", true),
+        ("SAVEPOINT a; REUSE; SAVEPOINT a; ROLLBACK TO A; RELEASE a; RELEASE a", true),
+        ("SAVEPOINT a; REUSE; SAVEPOINT a; RELEASE a; ROLLBACK TO A; RELEASE a; NOTE", false),
+        ("SAVEPOINT a; ROLLBACK TO a; REUSE; SAVEPOINT b; ROLLBACK TO a; RELEASE a; NOTE", false),
+        ("BEGIN; REUSE; COMMIT; BEGIN; NOTE; ROLLBACK", true),
+        ("BEGIN; REUSE; ROLLBACK; NOTE", false),
+        ("REUSE | NOTE; REPLACE INTO job VALUES (1, 'Baker')", true),
+    ] {
+        let (mut server, device) = queue_write(schema, "UPDATE job SET customer = 'x'");
+        for sql in commits.split('|') {
+            server.query(
+                &sql.replace("REUSE", reuse_sql).replace("NOTE", "INSERT INTO note VALUES (1)"),
+            );
+        }
+        assert_eq!(device.upload_outbox(&mut server)[0].is_err(), expected, "{commits}");
+    }
+}
+
+#[test]
 fn reassigned_rowid_conflicts_although_its_row_is_equal() {
     let schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, customer);
         INSERT INTO job VALUES (1, 'Baker'); CREATE TABLE note (job_id REFERENCES job)";
