@@ -61,7 +61,8 @@ pub struct Write {
     pub local_changes: Option<Changes>,
     /// The tag of each existing row that those changes alter or newly reference.
     pub named_rows: Vec<(RowKey, Value)>,
-    /// The writes that were queued without an error when it was submitted.
+    /// The writes that were queued without an error when it was submitted, except those from which
+    /// a resolution may already have removed changes.
     pub seen_writes: Vec<WriteIndex>,
     pub fate: Fate,
 }
@@ -87,6 +88,13 @@ pub struct Fate {
     pub rowid_sequences: Vec<RowidSequence>,
     /// The answer of the servers at the end.
     pub outcome: Option<Outcome>,
+}
+
+impl Fate {
+    /// Returns whether a resolution has kept theirs for any row.
+    pub fn has_kept_theirs(&self) -> bool {
+        self.resolutions.iter().any(|it| it.row_resolutions.contains(&Resolution::KeepTheirs))
+    }
 }
 
 impl Write {

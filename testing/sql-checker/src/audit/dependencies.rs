@@ -1,6 +1,6 @@
 //! A write commits only on the rows that its device showed, and after the writes that it used (P7, P8).
 
-use lazypage_client::{Lsn, Outcome, Resolution, Value};
+use lazypage_client::{Lsn, Outcome, Value};
 
 use super::Audit;
 use crate::{
@@ -39,9 +39,7 @@ impl Audit<'_> {
         let find_tag = |lsn| Some(self.contents.get(&lsn)?.rows.get(key).map(|row| &row[0]));
         let (mut later_tag, mut may_have_merged) = (find_tag(lsn).flatten(), false);
         for (commit_lsn, index) in self.commits.range(..=lsn).rev() {
-            let mut resolutions = self.log.writes[*index].fate.resolutions.iter();
-            may_have_merged |=
-                resolutions.any(|it| it.row_resolutions.contains(&Resolution::KeepTheirs));
+            may_have_merged |= self.log.writes[*index].fate.has_kept_theirs();
             let Some(earlier_tag) = find_tag(commit_lsn - 1) else { continue };
             if later_tag.is_none() || (earlier_tag != later_tag && !may_have_merged) {
                 return false;
