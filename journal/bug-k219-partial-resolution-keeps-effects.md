@@ -1,6 +1,6 @@
 # K219: `theirs` on an offline COMMIT commits the effects of the omitted row
 
-Status: partly fixed. `theirs` is still refused if it would keep a part of a row with effects, or if the events do not attribute those.
+Status: partly fixed. `theirs` is still refused if it would keep the effects of a column that it omits, or if the events do not attribute those.
 
 ## Found by
 A model tester of the clients.
@@ -36,3 +36,11 @@ That does not cover a row of which `theirs` keeps one column and omits another: 
 SQLite cannot run triggers for one statement of a script only. Nor does it cover a replaced row, a BEFORE trigger of a statement
 with several rows, or effects in a WITHOUT ROWID table. The tests are `known/k219_keep_theirs_is_refused_with_trigger` and
 `test_commit_reads.py`. `known/k219_keep_theirs_of_one_column_is_refused` shows what remains.
+
+## Third fix
+`rebase/column_effects.rs` finds the columns that no trigger, key or generated column uses. `theirs` and values now apply to those, and
+keep the effects. A value can also be supplied for a total that a trigger maintains. `mine` stores that total as listed, without the other
+device's part. The test is `extension/resolution_of_one_column_keeps_trigger_effects`.
+
+The trigger of the known case now reads the omitted column. That needs a new run of the trigger, and the script lacks the original
+statements and their order.

@@ -1,5 +1,5 @@
 """Input: an offline COMMIT of the extension sets a job's title and status, and a trigger adds a
-note. Another device cancels the job. The application keeps `theirs`.
+note with both. Another device cancels the job. The application keeps `theirs`.
 Expected: (W20, K219) the job stays cancelled, and the title commits.
 Fault: the resolution is refused.
 """
@@ -8,7 +8,7 @@ from support import Cluster, capture_error, check_result, exit_with_status
 from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 TRIGGER_SQL = """CREATE TRIGGER log_update AFTER UPDATE OF title ON job
-    BEGIN INSERT INTO note(job_id, body) VALUES (new.id, new.title); END"""
+    BEGIN INSERT INTO note(job_id, body) VALUES (new.id, new.title || new.status); END"""
 cluster = Cluster()
 for name, trigger_sql in (("control: no trigger", ""), ("trigger", TRIGGER_SQL)):
     volume = cluster.create_volume(JOBS_SQL + trigger_sql)

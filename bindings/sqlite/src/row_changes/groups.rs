@@ -23,6 +23,7 @@ pub fn assign_roles<'a>(
     }
     let mut groups = Groups::new(indexes.len());
     let (mut causes, mut effects) = (BTreeSet::new(), BTreeSet::new());
+    let mut event_counts = vec![0; indexes.len()];
     for run in runs {
         let Some(write) = run.write else { continue };
         // Otherwise an effect can precede its cause, and the statement is one group.
@@ -32,6 +33,7 @@ pub fn assign_roles<'a>(
         let (mut target_rows, mut first_index) = (BTreeSet::new(), None);
         for event in &run.events {
             let index = indexes[&(&*event.table, &event.key)];
+            event_counts[index] += 1;
             let is_direct = run.has_target(&event.table) && target_rows.insert(index);
             first_index.take_if(|_| is_direct && is_ordered);
             groups.join_sets(index, *first_index.get_or_insert(index));
@@ -46,6 +48,9 @@ pub fn assign_roles<'a>(
         let has_effects =
             groups_with_effects.contains(&group) || iterate_triggers(table).count() > 0;
         let role = match causes.contains(&index) {
+            true if has_effects && event_counts[index] == 1 && !effects.contains(&index) => {
+                RowRole::SingleCause(group)
+            }
             true if has_effects => RowRole::Cause(group),
             true => RowRole::Independent,
             false => RowRole::Effect(group),

@@ -29,6 +29,24 @@ impl<'a> Choice<'a> {
         Self { listing, resolution, indexes }
     }
 
+    /// Returns this choice for a write that follows changes of keys. `moves` has each encoded key that
+    /// an assigned row has left or taken, the latter with the encoded key that it is listed by.
+    pub fn move_assigned_rows(
+        &self,
+        moves: impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
+    ) -> Self {
+        let is_assigned =
+            |index: &usize| self.listing.conflict.rows[*index].cause == RowCause::Assigned;
+        let mut indexes = self.indexes.clone();
+        for (key, listed_key) in moves {
+            let moved = listed_key.and_then(|it| self.indexes.get(&it)).into_iter().flatten();
+            let row_indexes = indexes.entry(key).or_default();
+            row_indexes.retain(|index| !is_assigned(index));
+            row_indexes.extend(moved.copied().filter(is_assigned));
+        }
+        Self { indexes, ..*self }
+    }
+
     /// Returns whether it gives up the refused writes, because no row has a value to choose.
     pub fn is_discard(&self) -> bool {
         self.resolution.is_discard(&self.listing.conflict.rows)

@@ -30,6 +30,9 @@ pub(super) struct EditedRow {
     pub can_be_restored: bool,
     /// Its key is the one before the write.
     pub row: RowConflict,
+    /// Its key in the conflict, which an earlier write may have changed. It has none if it has taken
+    /// the former key of a listed row.
+    pub listed_key: Option<Vec<(String, Value)>>,
     /// Its key after the write, if that is another.
     pub new_key: Option<Vec<(String, Value)>>,
     /// Of all its changes, including those of triggers.
@@ -87,6 +90,7 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
                 is_unproven: false,
                 can_be_restored: false,
                 row,
+                listed_key: Some(change.key.clone()),
                 new_key: None,
                 ordinals: Vec::new(),
             };

@@ -10,6 +10,7 @@ use lazypage_core::{
 use super::{
     ConflictToken, RowCause, RowConflict, ScratchDatabase, WriteConflict,
     database::{Scratch, quote_identifier},
+    edits::EditedRow,
     encode_value,
     rebase::{Rebase, RebasedWrite},
     recording::Recording,
@@ -254,8 +255,10 @@ impl MergedRows {
     }
 
     /// Applies a later edit of the device to the listed values of its row.
-    fn add_edit(&mut self, edit: &RowConflict) {
-        let rows = self.0.get_mut(&edit.encode_identity()).into_iter().flat_map(|(_, rows)| rows);
+    fn add_edit(&mut self, EditedRow { row: edit, listed_key, .. }: &EditedRow) {
+        let Some(key) = listed_key.clone() else { return };
+        let identity = RowConflict::new(&edit.table, key, edit.cause).encode_identity();
+        let rows = self.0.get_mut(&identity).into_iter().flat_map(|(_, rows)| rows);
         for listed in rows.filter(|listed| listed.cause == RowCause::Assigned) {
             listed.is_deleted_by_me = edit.is_deleted_by_me;
             for column in &mut listed.columns {
@@ -297,9 +300,15 @@ fn describe_failed_rows(scratch: &mut Scratch, write: &FailedWrite) -> Result<Ve
 }
 
 /// Sets `mine` in the assigned cells of `rows`, after a rebase that has kept mine. A trigger, or an
-/// UPDATE of a view, can change a cell after its last assignment.
-fn read_own_values(scratch: &mut Scratch, rows: &mut [RowConflict]) -> Result<()> {
-    for row in rows.iter_mut().filter(|row| !row.is_deleted_by_me && !row.is_deleted_by_them) {
+/// UPDATE of a view, can change a cell after its last assignment. The writes have changed the keys
+/// `former_keys`, which other rows may have by now.
+fn read_own_values(
+    scratch: &mut Scratch,
+    rows: &mut [RowConflict],
+    former_keys: &BTreeSet<Vec<u8>>,
+) -> Result<()> {
+    let rows = rows.iter_mut().filter(|row| !former_keys.contains(&row.encode_identity()));
+    for row in rows.filter(|row| !row.is_deleted_by_me && !row.is_deleted_by_them) {
         let names = Vec::from_iter(row.columns.iter().map(|column| quote_identifier(&column.name)));
         let values = query_rebased_row(scratch, row, &names, Vec::new())?.unwrap_or_default();
         row.columns.iter_mut().zip(values).for_each(|(column, value)| column.mine = value);
@@ -316,6 +325,10 @@ fn describe_conflict(
     let (mut merged, mut digests) = (MergedRows::default(), Vec::new());
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
     let (mut destroyed_cells, mut restorable_keys) = (BTreeSet::new(), BTreeSet::new());
+    let edited_rows = rebased_writes.iter().flat_map(|rebased| &rebased.edited_rows);
+    let former_keys = BTreeSet::from_iter(
+        edited_rows.filter(|it| it.new_key.is_some()).map(|it| it.row.encode_identity()),
+    );
     let lacks_pages = rebased_writes.iter().any(|rebased| rebased.lacks_pages);
     let (mut read_cells, mut unrestored_keys) = (BTreeSet::new(), BTreeSet::new());
     for (write, rebased) in writes.iter().zip(rebased_writes) {
@@ -333,12 +346,12 @@ fn describe_conflict(
         run_ids.extend(rebased.has_run.then_some(write.id));
         differing_ids.extend((!rebased.rows.is_empty()).then_some(write.id));
         rebased.rows.into_iter().for_each(|row| merged.add_row(row));
-        rebased.edited_rows.iter().for_each(|edited| merged.add_edit(&edited.row));
+        rebased.edited_rows.iter().for_each(|edited| merged.add_edit(edited));
         digests.extend(rebased.digests);
     }
     let (mut rows, first) = (merged.into_rows(), &writes[0]);
     if run_ids.len() == writes.len() {
-        read_own_values(scratch, &mut rows)?;
+        read_own_values(scratch, &mut rows, &former_keys)?;
     }
     if rows.is_empty() && !(first.is_only_stale() && run_ids.contains(&first.id)) {
         rows = describe_failed_rows(scratch, first)?;

@@ -1,8 +1,10 @@
 //! Runs failed writes again in order, and compares each new recording with the old one.
 
+mod column_effects;
 mod comparison;
 mod dependent_rows;
 mod discard;
+mod listed_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,9 @@ use lazypage_core::{
 
 pub use dependent_rows::RowRole;
 use dependent_rows::{build_dependent_rows_error, drop_effects};
+pub(super) use dependent_rows::{has_only_true_deletes, may_skip_triggers};
 use discard::is_discarded_value_changed;
+use listed_keys::ListedKeys;
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
@@ -103,6 +107,7 @@ pub(super) struct Rebase<'a, 'b> {
     history: CellHistory,
     /// The old and the new key of each row whose key a write has changed.
     renamed_keys: BTreeSet<Vec<u8>>,
+    listed_keys: ListedKeys,
     /// The rows that both devices have inserted. No value of theirs is one that this device saw.
     colliding_keys: BTreeSet<Vec<u8>>,
     /// The allocated rowids of the inserts that were left out.
@@ -130,6 +135,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             reuses,
             history,
             renamed_keys,
+            listed_keys: ListedKeys::default(),
             colliding_keys: BTreeSet::new(),
             unused_rowids: BTreeSet::new(),
             discarded_cells,
@@ -225,8 +231,12 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 }))
             };
             let current = record(WriteMode::Script)?;
+            let translated = self.choice.and_then(|it| self.listed_keys.translate_choice(it));
             let is_edited = is_discarded_value_changed(&self.discarded_cells, &current)
-                || self.choice.is_some_and(|choice| choice.may_be_overridden_by(&current));
+                || translated
+                    .as_ref()
+                    .or(self.choice)
+                    .is_some_and(|it| it.may_be_overridden_by(&current));
             let current = if is_edited { record(WriteMode::Checked) } else { Ok(current) };
             // Its failure in `checked` mode does not show that the server would refuse it.
             let current = current.map_err(|error| match is_script_failure(&error) {
@@ -272,7 +282,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
         for edited in &rebased.edited_rows {
             let RowConflict { table, key, .. } = &edited.row;
             let identity = encode_row_key(table, key);
-            let listed = self.choice.and_then(|choice| choice.find_assigned_row(table, key));
+            let listed = self
+                .choice
+                .and_then(|choice| choice.find_assigned_row(table, edited.listed_key.as_ref()?));
             let discarded = self.discarded_cells.get(&identity).cloned();
             let is_listed = |name: &str| {
                 listed.is_some_and(|it| it.0.find_column(name).is_some())
@@ -317,6 +329,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 let Some(values) = self.read_current_row(&row)? else { continue };
                 listed_row.columns.iter_mut().zip(values).for_each(|(it, value)| it.theirs = value);
             }
+            if let Some(listed_key) = edited.listed_key.as_ref().filter(|it| *it != key) {
+                listed_row.key.clone_from(listed_key);
+                let values = self.read_current_row(&listed_row)?.unwrap_or_default();
+                listed_row.columns.iter_mut().zip(values).for_each(|(it, value)| it.theirs = value);
+            }
             let is_shown = (discarded.is_some()
                 || listed.is_some_and(|it| it.0.is_deleted_by_them == row.is_deleted_by_them))
                 && (row.is_deleted_by_them || row.columns.iter().all(|it| is_listed(&it.name)));
@@ -342,6 +359,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         rebased.edited_rows = read_edited_rows(self.scratch, original, reuses)?;
         let is_unused = |(_, value): &(String, Value)| matches!(value, Value::Integer(it) if self.unused_rowids.contains(it));
         rebased.edited_rows.retain(|edited| !edited.row.key.iter().any(is_unused));
+        self.listed_keys.assign_keys(&mut rebased.edited_rows);
         let Some(mut plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
         let changes = original.iterate_changes().filter(|change| change.source.is_primary());
         let conditions = changes
@@ -364,11 +382,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
             }
             return Ok(());
         }
-        let keeps_dependent_rows =
-            self.choice.is_none_or(|it| drop_effects(it, original, &rebased.rows, &mut plan));
+        let keeps_dependent_rows = drop_effects(self.scratch, original, &mut plan)?;
         let check_dependent_rows =
             || keeps_dependent_rows.then_some(()).ok_or_else(|| build_dependent_rows_error(write));
-        let mut planner = Planner::new(original, self.choice, plan);
+        let translated = self.choice.and_then(|it| self.listed_keys.translate_choice(it));
+        let mut planner = Planner::new(original, translated.as_ref().or(self.choice), plan);
         let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
             let was_listed = self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));
             match was_listed || rebased.rows.iter().all(|row| row.cause != RowCause::Read) {
@@ -402,6 +420,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
                     let keys = new_key.iter().flat_map(|new_key| [&row.key, new_key]);
                     self.renamed_keys.extend(keys.map(|key| encode_row_key(&row.table, key)));
                 }
+                self.listed_keys.add_write(rebased);
                 rebased.has_run = true;
                 return Ok(());
             }

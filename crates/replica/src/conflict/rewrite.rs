@@ -10,7 +10,7 @@ use std::{
 };
 
 use lazypage_core::script::{
-    AssignedRowid, ChangeSource, RowChange, RowChangeKind, RowidSource, Script, Statement,
+    AssignedRowid, ChangeSource, RowChange, RowChangeKind, RowidSource, Script, Setting, Statement,
     StatementOrigin, StatementRecord, Value, tokens::tokenize,
 };
 
@@ -62,6 +62,8 @@ pub(super) struct Plan {
     pub named_rowids: BTreeSet<i64>,
     /// The recorded rowids that the earlier writes of the rebase have left unused.
     pub unused_rowids: BTreeSet<i64>,
+    /// Whether a derived script runs the actions of its foreign keys, for another device's children.
+    pub runs_foreign_keys: bool,
     /// For each primary change, the condition that selects its row.
     pub key_conditions: Rc<BTreeMap<u32, String>>,
 }
@@ -221,6 +223,12 @@ impl Plan {
         (change.kind == RowChangeKind::Delete || !change.columns.is_empty()).then_some(change)
     }
 
+    /// Returns the resolution of the row of `change`, unless that has no conflict or keeps mine.
+    pub fn find_override(&self, change: &RowChange) -> Option<&Resolution> {
+        let row = &self.rows[*self.row_indexes.get(&change.ordinal)?];
+        Some(&row.resolution).filter(|it| **it != Resolution::KeepMine)
+    }
+
     fn is_conflicting(&self, change: &RowChange) -> bool {
         let row = self.row_indexes.get(&change.ordinal).map(|index| &self.rows[*index]);
         row.filter(|_| change.source == ChangeSource::Statement).is_some_and(|row| {
@@ -354,6 +362,9 @@ impl Plan {
     pub fn rewrite_script(mut self, original: &Recording) -> RewrittenScript {
         let mut script = original.script.clone();
         (script.statements, script.write_set.row_changes) = Default::default();
+        if self.runs_foreign_keys {
+            script.settings = script.settings.with(Setting::ForeignKeys, true);
+        }
         let details = &mut script.write_set.details;
         (details.statements, details.indirect_changes) = Default::default();
         let (mut statements, mut has_write) = (Vec::<Rewriting>::new(), false);

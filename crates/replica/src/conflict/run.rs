@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
     script::{
-        ChangeSource, ReadToken, RowChange, RowChangeKind, RowidSource, Script, Statement,
-        tokens::tokenize,
+        ChangeSource, ConflictKind, ReadToken, RowChange, RowChangeKind, RowidSource, Script,
+        Setting, Statement, tokens::tokenize,
     },
 };
 
@@ -15,6 +15,7 @@ use super::{
     choice::Choice,
     database::{Scratch, is_script_failure},
     deviations::Deviation,
+    rebase::{has_only_true_deletes, may_skip_triggers},
     recording::{Recording, StatementChanges, iterate_ddl_tables, iterate_tables},
     rewrite::{Form, Plan, Rewriting, RewrittenScript},
     rowids::{MovedRowids, correct_rowids},
@@ -28,6 +29,8 @@ use crate::WriteMode;
 const MAX_SINGLE_ADJUSTMENT_COUNT: usize = 8;
 /// Each correction of a statement's rowids settles one more level of rows that name each other.
 const MAX_ROWID_CORRECTION_COUNT: usize = 8;
+/// The name that the foreign key guards of a derived script bind.
+const ORPHAN_GUARD_NAME: &str = "has_no_orphan";
 
 /// One recorded statement, and a run of the statements that replace it.
 pub(super) struct StatementRun<'a> {
@@ -115,12 +118,12 @@ impl WriteRun {
 /// Searches for a plan. It leaves what it cannot repair to the verification.
 pub(super) struct Planner<'a> {
     original: &'a Recording,
-    choice: Option<&'a Choice<'a>>,
+    pub choice: Option<&'a Choice<'a>>,
     pub plan: Plan,
     /// By statement.
     pub original_runs: BTreeMap<usize, OriginalRun>,
     correction_counts: BTreeMap<usize, usize>,
-    /// The error after which every statement was pinned, and the plan that had it.
+    /// The error after which foreign keys were enabled or every statement was pinned, and the plan that had it.
     first_failure: Option<(Error, Plan)>,
 }
 
@@ -166,12 +169,20 @@ impl<'a> Planner<'a> {
                 .for_each(|it| drop(it.expect.take_if(|it| it.error_code.is_none())));
             let recorded = match scratch.database.record_write(script, WriteMode::Checked) {
                 Err(error)
-                    if is_script_failure(&error) && self.pin_all_statements(&rewritten, &error) =>
+                    if is_script_failure(&error)
+                        && (self.enable_foreign_keys(&rewritten, &error)
+                            || self.pin_all_statements(&rewritten, &error)) =>
                 {
                     continue;
                 }
                 recorded => Recording::new(recorded?),
             };
+            if may_skip_triggers(scratch, &recorded)? {
+                bail!(
+                    Conflict,
+                    "a foreign key changes another device's row in a table with a trigger"
+                );
+            }
             let (run, mut moved) =
                 (WriteRun { rewritten, recorded }, MovedRowids::new(&self.plan.unused_rowids));
             let mut is_adjusted = false;
@@ -188,6 +199,23 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// A derived script has only the cascades that ran on the device, and a guard fails for any other
+    /// child of a deleted row. Returns whether running it with foreign keys may avoid `error`.
+    fn enable_foreign_keys(&mut self, rewritten: &RewrittenScript, error: &Error) -> bool {
+        let cause = error.conflict.as_deref().filter(|it| it.kind == ConflictKind::EmptyBind);
+        let guard =
+            cause.and_then(|it| rewritten.script.statements.get(it.statement_index as usize));
+        if rewritten.script.settings.get(Setting::ForeignKeys)
+            || guard.is_none_or(|guard| guard.bind != [ORPHAN_GUARD_NAME])
+            || !has_only_true_deletes(self.original)
+        {
+            return false;
+        }
+        self.first_failure.get_or_insert_with(|| (error.clone(), self.plan.clone()));
+        self.plan.runs_foreign_keys = true;
+        true
+    }
+
     /// The SQL may fail only on the values that it now computes, or on a table's new columns.
     /// Returns whether that leaves anything to try. It never bypasses the trigger of a view.
     fn pin_all_statements(&mut self, rewritten: &RewrittenScript, error: &Error) -> bool {
@@ -199,7 +227,7 @@ impl<'a> Planner<'a> {
         if forms.is_empty() || self.original.script.statements.iter().any(drops_rows) {
             return false;
         }
-        self.first_failure = Some((error.clone(), self.plan.clone()));
+        self.first_failure.get_or_insert_with(|| (error.clone(), self.plan.clone()));
         self.plan.forms.extend(forms);
         true
     }

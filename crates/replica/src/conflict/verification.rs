@@ -74,6 +74,14 @@ impl CellHistory {
         self.written.extend(later.written);
     }
 
+    /// Returns whether `row` has columns, and the current value of each is known.
+    pub fn has_all_values(&self, RowConflict { table, key, columns, .. }: &RowConflict) -> bool {
+        !columns.is_empty()
+            && columns
+                .iter()
+                .all(|it| self.is_known(compute_cell_hash(table, key, &it.name), &it.theirs))
+    }
+
     fn is_known(&self, cell_hash: u64, value: &Value) -> bool {
         self.written.contains(&cell_hash) || self.seen.contains(&(cell_hash, hash_value(value)))
     }

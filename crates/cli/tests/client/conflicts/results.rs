@@ -490,3 +490,29 @@ fn update_of_a_deleted_row_is_left_out_only_for_a_later_insert_that_runs() {
         );
     }
 }
+
+#[test]
+fn choice_covers_the_edits_after_a_change_of_the_key() {
+    let schema_sql = format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 1)");
+    let edits = [
+        "UPDATE setting SET value = 2 WHERE name = 'a'",
+        "UPDATE setting SET name = 'b' WHERE name = 'a'",
+        "UPDATE setting SET value = 3 WHERE name = 'b'; INSERT INTO setting VALUES ('a', 7)",
+        "UPDATE setting SET value = 8 WHERE name = 'a'",
+    ];
+    for theirs in [2, 5] {
+        let rival_sql = format!("UPDATE setting SET value = {theirs}");
+        let (_volume, device) = run_race(&schema_sql, WriteMode::Checked, &edits, &rival_sql);
+        assert_eq!(get_only_conflict(&device).rows[0].columns[0].mine, 3.into());
+        check_results(
+            (&schema_sql, WriteMode::Checked),
+            (&edits, &rival_sql),
+            "SELECT group_concat(name || value) FROM setting",
+            &[
+                (KeepMine, Some("a8,b3")),
+                (KeepTheirs, Some(&format!("a8,b{theirs}"))),
+                (Resolution::Values(vec![("value".into(), 9.into())]), Some("a8,b9")),
+            ],
+        );
+    }
+}

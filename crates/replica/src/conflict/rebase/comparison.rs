@@ -110,7 +110,7 @@ impl Rebase<'_, '_> {
             };
             let recorded =
                 Recording::new(self.scratch.database.record_write(refreshed, WriteMode::Script)?);
-            if !self.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded)) {
+            if !planner.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded)) {
                 history.add_written(&merge_listed_changes(recorded.iterate_changes()));
                 if !rebased.rows.is_empty() || recorded.script.time_zone != script.time_zone {
                     rebased.replacement =
@@ -138,6 +138,11 @@ impl Rebase<'_, '_> {
         is_changed |= cause.is_some_and(|it| {
             it.kind == ConflictKind::ParentReplaced || recorded.time_zone != script.time_zone
         });
+        let own_changes = planner.plan.runs_foreign_keys.then(|| {
+            let mut history = CellHistory::default();
+            history.add_recorded(&merge_listed_changes(original.iterate_changes()));
+            history
+        });
         let mut has_accepted_parents = true;
         for run in write_run.iterate_statements(original) {
             let names_moved_rowid = run.rewriting.expected_changes.iter().any(|it| {
@@ -151,7 +156,13 @@ impl Rebase<'_, '_> {
             moved.add_statement(&run);
             let deviation = &Deviation::find(&run, &moved);
             let mut differences = compare_changes(self.scratch, &run, &unshown_cells)?;
-            if let Some(choice) = self.choice {
+            // The script's own statements for these children follow their parent's cascade.
+            if let Some(own_changes) = &own_changes {
+                differences
+                    .overwritten
+                    .retain(|row| !own_changes.has_all_values(row) && !history.has_all_values(row));
+            }
+            if let Some(choice) = planner.choice {
                 let (write_id, differences) = (write.id, &differences);
                 ResolvedStatement {
                     write_id,

@@ -5,12 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_core::{Error, error};
+use lazypage_core::{
+    Error, Result, error,
+    script::{RowChange, RowChangeKind, Setting},
+};
 
+use super::column_effects::SchemaEffects;
 use crate::conflict::{
-    Resolution, RowCause, RowConflict,
-    choice::Choice,
-    encode_row_key,
+    Layer, Resolution,
+    database::Scratch,
     listing::FailedWrite,
     recording::Recording,
     rewrite::{Form, Plan},
@@ -23,6 +26,8 @@ pub enum RowRole {
     Independent,
     /// The application has changed it. The effects with the same number may be due to that.
     Cause(usize),
+    /// A [`Self::Cause`] that has had exactly one change.
+    SingleCause(usize),
     /// Only triggers and cascades have changed it.
     Effect(usize),
 }
@@ -33,6 +38,7 @@ impl RowRole {
         match self {
             Self::Independent => " /* role: independent */".to_owned(),
             Self::Cause(group) => format!(" /* role: cause {group} */"),
+            Self::SingleCause(group) => format!(" /* role: cause {group} single */"),
             Self::Effect(group) => format!(" /* role: effect {group} */"),
         }
     }
@@ -41,6 +47,9 @@ impl RowRole {
         let mut words = sql.rsplit_once(" /* role: ")?.1.split(' ');
         match (words.next()?, words.next()?.parse()) {
             ("independent", _) => Some(Self::Independent),
+            ("cause", Ok(group)) if words.next() == Some("single") => {
+                Some(Self::SingleCause(group))
+            }
             ("cause", Ok(group)) => Some(Self::Cause(group)),
             ("effect", Ok(group)) => Some(Self::Effect(group)),
             _ => None,
@@ -48,47 +57,111 @@ impl RowRole {
     }
 }
 
-/// Makes `plan` omit the effects of the rows that `choice` omits. `rows` are the conflicting rows of
-/// `original`. Returns `false` if the choice would still keep only a part of a cause and its effects.
-pub(super) fn drop_effects(
-    choice: &Choice,
-    original: &Recording,
-    rows: &[RowConflict],
-    plan: &mut Plan,
-) -> bool {
-    let is_edited = |row: &&RowConflict| {
-        let listed = choice.find_assigned_row(&row.table, &row.key);
-        row.cause == RowCause::Assigned && listed.is_none_or(|it| *it.1 != Resolution::KeepMine)
+/// Returns whether the derived script `original` deletes rows, and none of those stands for a change
+/// of a key, which must not cascade as a delete.
+pub(in crate::conflict) fn has_only_true_deletes(original: &Recording) -> bool {
+    let (script, mut deletes) = (
+        &original.script,
+        original.iterate_changes().filter(|it| it.kind == RowChangeKind::Delete).peekable(),
+    );
+    let has_role = |it: &RowChange| {
+        RowRole::parse_comment(&script.statements[it.statement_index as usize].sql).is_some()
     };
-    let edited_keys = rows.iter().filter(is_edited).map(|row| encode_row_key(&row.table, &row.key));
-    let edited_keys: BTreeSet<_> = edited_keys.collect();
-    if edited_keys.is_empty() || !original.script.has_dependent_rows() {
-        return true;
+    script.is_derived()
+        && deletes.peek().is_some()
+        && (!script.has_dependent_rows() || deletes.all(has_role))
+}
+
+/// Returns whether `recorded` is a derived script without triggers whose cascades may need one.
+pub(in crate::conflict) fn may_skip_triggers(
+    scratch: &mut Scratch,
+    recorded: &Recording,
+) -> Result<bool> {
+    const SQL: &str =
+        "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE";
+    let settings = recorded.script.settings;
+    if !recorded.script.is_derived()
+        || settings.get(Setting::Triggers)
+        || !settings.get(Setting::ForeignKeys)
+    {
+        return Ok(false);
+    }
+    let cascades = recorded.iterate_changes().filter(|change| !change.source.is_primary());
+    for table in BTreeSet::from_iter(cascades.map(|change| &*change.table)) {
+        if !scratch.query_rows(SQL.to_owned(), vec![table.into()], Layer::Rebased)?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(!recorded.has_all_changes())
+}
+
+/// Makes `plan` omit the effects of the rows of `original` that it omits. Returns `false` if it would
+/// still keep only a part of a cause and its effects.
+pub(super) fn drop_effects(
+    scratch: &mut Scratch,
+    original: &Recording,
+    plan: &mut Plan,
+) -> Result<bool> {
+    if !original.script.has_dependent_rows()
+        || original.iterate_changes().all(|it| plan.find_override(it).is_none())
+    {
+        return Ok(true);
     }
     let rewritings = plan.clone().rewrite_script(original).statements;
-    let (mut edited_groups, mut kept_groups) = (BTreeSet::new(), BTreeSet::new());
+    let mut schema = SchemaEffects::load(scratch, &original.script)?;
+    let (mut edited_groups, mut altered_groups, mut kept_groups) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let mut effects = Vec::new();
     for (index, recorded) in original.statements.iter().enumerate() {
         let Some(change) = recorded.iterate_primary().next() else { continue };
-        let group = match RowRole::parse_comment(&original.script.statements[index].sql) {
-            None => return false,
-            Some(RowRole::Independent) => continue,
-            Some(RowRole::Cause(group)) => {
-                let is_kept = !rewritings[index].expected_changes.is_empty();
-                kept_groups.extend(is_kept.then_some(group));
+        let Some(role) = RowRole::parse_comment(&original.script.statements[index].sql) else {
+            return Ok(false);
+        };
+        let resolved = rewritings[index].expected_changes.first();
+        let group = match role {
+            RowRole::Independent => continue,
+            RowRole::Cause(group) | RowRole::SingleCause(group) => {
+                kept_groups.extend(resolved.map(|_| group));
                 group
             }
-            Some(RowRole::Effect(group)) => {
+            RowRole::Effect(group) => {
                 effects.push((index, group));
                 group
             }
         };
-        let is_edited = edited_keys.contains(&encode_row_key(&change.table, &change.key));
-        edited_groups.extend(is_edited.then_some(group));
+        let Some(resolution) = plan.find_override(change) else { continue };
+        let (table, columns) =
+            (change.table.to_ascii_lowercase(), list_altered_columns(change, resolved));
+        let keeps_effects =
+            match (schema.as_mut().filter(|_| change.kind == RowChangeKind::Update), role) {
+                (None, _) => false,
+                // Keeping theirs for a total would drop the trigger's effect. A supplied value can include it.
+                (Some(schema), RowRole::Effect(_)) => {
+                    *resolution != Resolution::KeepTheirs
+                        && !schema.may_update_have_effects(scratch, &table, &columns)?
+                }
+                (Some(schema), _) => {
+                    let has_same_updates =
+                        matches!(role, RowRole::SingleCause(_)) && resolved.is_some();
+                    !schema.may_have_effects(scratch, &table, &columns, has_same_updates)?
+                }
+            };
+        edited_groups.insert(group);
+        altered_groups.extend((!keeps_effects).then_some(group));
     }
-    effects.retain(|(_, group)| edited_groups.contains(group));
+    effects.retain(|(_, group)| edited_groups.contains(group) && !kept_groups.contains(group));
     plan.forms.extend(effects.into_iter().map(|(index, _)| (index, Form::Dropped)));
-    edited_groups.is_disjoint(&kept_groups)
+    Ok(altered_groups.is_disjoint(&kept_groups))
+}
+
+/// Returns the lowercase columns of `change` that `resolved` omits, or gives other values.
+fn list_altered_columns(change: &RowChange, resolved: Option<&RowChange>) -> Vec<String> {
+    let kept_cells = || resolved.iter().flat_map(|it| &it.columns);
+    let cells = change
+        .columns
+        .iter()
+        .filter(|(name, _, new)| kept_cells().all(|it| (&it.0, &it.2) != (name, new)));
+    cells.map(|(name, _, _)| name.to_ascii_lowercase()).collect()
 }
 
 pub(super) fn build_dependent_rows_error(write: &FailedWrite) -> Error {
