@@ -339,6 +339,9 @@ impl Device {
         match error.kind {
             OutcomeUnknown => self.apply_outcome(id, Outcome::Refused(error)),
             // A guard has failed. The outcome of the earlier write shows whether this one may be sent.
+            Blocked if is_first && self.has_earlier_write_in_flight(id) => {
+                self.record_failure(error!(Unavailable, "{}", error.message))
+            }
             Blocked => {}
             NotResident => self.restage_values(id, error),
             SnapshotExpired
@@ -351,6 +354,11 @@ impl Device {
             _ if is_first => self.record_failure(error),
             _ => {}
         }
+    }
+
+    fn has_earlier_write_in_flight(&self, id: TransactionId) -> bool {
+        let ids = self.state.iterate_undecided_entries().map(OutboxEntry::get_id);
+        ids.take_while(|earlier_id| *earlier_id != id).any(|it| self.in_flight.contains(&it))
     }
 
     /// Cancels the writes that need the snapshot whose expiry `error` reports. The last comes first,

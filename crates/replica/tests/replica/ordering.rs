@@ -1,6 +1,9 @@
 //! The order of writes and syncs, if their requests reach the server in another order.
 
-use lazypage_core::{ErrorKind, wire::Operation};
+use lazypage_core::{
+    ErrorKind, error,
+    wire::{Frame, Operation},
+};
 use lazypage_replica::{Call, MemoryStore, Task};
 
 use crate::{server::Server, support::*};
@@ -65,4 +68,18 @@ fn write_behind_a_lost_reply_and_a_later_commit_is_recorded_on_the_device() {
     assert_eq!(server.list_commit_numbers(), [1, 2]);
     assert!(driver.poll_call().is_none(), "the server would record write 3 without write 2");
     assert!(matches!(driver.device.poll_task(), Some(Task::RecordWrites)));
+}
+
+#[test]
+fn failed_guard_delays_its_write_while_the_earlier_outcome_is_missing() {
+    let mut driver = Driver::create(&MemoryStore::default(), [create_entry(1, 1)]);
+    driver.poll_exchange();
+    driver.device.state.enqueue_entry(create_entry(2, 2)).unwrap();
+    let (call_id, _) = driver.poll_exchange();
+    driver.send_reply(
+        call_id,
+        [Frame::Undecided { id: create_id(2), error: error!(Blocked, "guard") }],
+    );
+    assert!(driver.device.poll_call(&driver.platform, None).is_none());
+    assert_eq!(list_write_numbers(&driver.poll_exchange().1), [2]);
 }
