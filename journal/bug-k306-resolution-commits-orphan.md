@@ -8,6 +8,6 @@ Found by a model tester of the clients, in the extension: 9 of about 1,700 rando
 
 **Fix.** `orphans.rs` selects each written child by its key, and checks the values that are stored there. For a parent key other than the primary key, a leading query detects another device's value, and only then are all children of that foreign key checked.
 
-**Cost.** The script also holds the keys of those rows. Assigning a child's primary key offline needs its parent's page. After another device has changed such a parent key, the conflict lists one more read, `theirs` can need a second resolution, and an older orphan of that foreign key refuses the write. COMMITs that an earlier build has queued keep their old guards.
+**Cost.** The script also holds the keys of those rows. After another device has changed such a parent key, the conflict lists one more read, `theirs` can need a second resolution, and an older orphan of that foreign key refuses the write. COMMITs that an earlier build has queued keep their old guards.
 
 **Tests.** `extension/resolution_commits_orphan`.

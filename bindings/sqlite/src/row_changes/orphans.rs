@@ -3,10 +3,10 @@
 //! A resolution can keep or supply other values than the COMMIT's, and can overwrite values that the
 //! device has never seen. So these guards select their rows by key, and read the values there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use lazypage_client::{Replica, Statement, Value};
-use lazypage_core::Result;
+use lazypage_core::{ErrorKind, Result};
 
 use super::deltas::RowDeltas;
 use super::diff::Record;
@@ -37,6 +37,13 @@ fn format_orphan_condition(key: &ForeignKey) -> String {
         quote_name(&key.parent.table),
         Vec::from_iter(terms).join(" AND ")
     )
+}
+
+/// Returns the condition that the row `stored` differs from [`KEY_LIST_NAME`] in one of `columns`.
+fn format_change_condition(columns: &[&Column]) -> String {
+    let terms = (columns.iter().map(|column| quote_name(&column.name)))
+        .map(|name| format!("stored.{name} IS NOT {KEY_LIST_NAME}.{name} COLLATE BINARY"));
+    Vec::from_iter(terms).join(" OR ")
 }
 
 fn list_values(columns: &[&Column], record: &Record) -> Vec<Value> {
@@ -91,25 +98,61 @@ impl WrittenRows<'_> {
         &self,
         replica: &Replica,
         key: &ForeignKey,
+        leading_queries: &mut Vec<Statement>,
     ) -> Result<Vec<Statement>> {
         let Some(columns) = key.child.find_columns(self.table)? else { return Ok(Vec::new()) };
         let format_values = |record: &Record| format!("{:?}", list_values(&columns, record));
         let updates = || self.iterate_updates(&columns);
-        let new_records = || updates().map(|it| it[1]).chain(self.deltas.inserted.iter().copied());
+        let mut old_values = BTreeSet::new();
+        let new_records = updates().map(|it| it[1]).chain(self.deltas.inserted.iter().copied());
         let old_records = updates().map(|it| it[0]).chain(self.deltas.deleted.iter().copied());
-        let (mut new_values, mut orphan_values) =
-            (BTreeSet::from_iter(new_records().map(format_values)), BTreeSet::new());
-        // SQLite lets a row that is already an orphan move to another key.
-        for record in old_records.filter(|record| new_values.remove(&format_values(record))) {
-            if lacks_parent(replica, &key.parent, &list_values(&columns, record))? {
-                orphan_values.insert(format_values(record));
+        let mut records_by_values = BTreeMap::<_, Vec<_>>::new();
+        for record in new_records {
+            records_by_values.entry(format_values(record)).or_default().push(record);
+        }
+        let (is_orphan, is_changed) =
+            (format_orphan_condition(key), format_change_condition(&columns));
+        let mut searches = Vec::new();
+        for old in old_records.filter(|record| old_values.insert(format_values(record))) {
+            let Entry::Occupied(records) = records_by_values.entry(format_values(old)) else {
+                continue;
+            };
+            match lacks_parent(replica, &key.parent, &list_values(&columns, old)) {
+                Ok(false) => {}
+                // SQLite lets a row that is already an orphan move to another key.
+                Ok(true) => drop(records.remove()),
+                // Nor does it read the parent, which remains as long as the old row references it.
+                Err(error) if error.kind == ErrorKind::NotResident => {
+                    let name = format!("has_old_child_{}", leading_queries.len());
+                    let condition = format!("NOT ({is_changed})");
+                    for (search, parameters) in
+                        self.build_searches([old].into_iter(), &columns, &condition)
+                    {
+                        let query = Statement::new(format!("SELECT {search} AS has_old_child"));
+                        leading_queries.push(Statement {
+                            parameters,
+                            bind: vec![name.clone()],
+                            ..query
+                        });
+                    }
+                    let condition =
+                        format!("CASE WHEN NOT :{name} OR {is_changed} THEN {is_orphan} END");
+                    searches.extend(self.build_searches(
+                        records.remove().into_iter(),
+                        &columns,
+                        &condition,
+                    ));
+                }
+                Err(error) => return Err(error),
             }
         }
-        let records = new_records().filter(|it| !orphan_values.contains(&format_values(it)));
-        let searches = self.build_searches(records, &[], &format_orphan_condition(key)).into_iter();
-        Ok(searches
-            .map(|(sql, values)| build_orphan_guard(&format!("NOT {sql}"), values))
-            .collect())
+        searches.extend(self.build_searches(
+            records_by_values.into_values().flatten(),
+            &[],
+            &is_orphan,
+        ));
+        let build_guard = |(sql, values)| build_orphan_guard(&format!("NOT {sql}"), values);
+        Ok(searches.into_iter().map(build_guard).collect())
     }
 
     /// If `key` references columns of this table that another device can change: returns the guards
@@ -131,11 +174,7 @@ impl WrittenRows<'_> {
         let inserted = inserted.iter().filter(|it| !deleted_keys.contains(&format_key(it)));
         let updated = self.iterate_updates(&columns).map(|it| it[0]);
         let records = updated.chain(deleted.iter().chain(inserted).copied());
-        let terms = columns
-            .iter()
-            .map(|column| quote_name(&column.name))
-            .map(|name| format!("stored.{name} IS NOT {KEY_LIST_NAME}.{name} COLLATE BINARY"));
-        let (condition, mut guards) = (Vec::from_iter(terms).join(" OR "), Vec::new());
+        let (condition, mut guards) = (format_change_condition(&columns), Vec::new());
         for (search, parameters) in self.build_searches(records, &columns, &condition) {
             let name = format!("has_other_parent_key_{}", leading_queries.len());
             let (child, condition) = (quote_name(&key.child.table), format_orphan_condition(key));

@@ -190,7 +190,11 @@ pub fn build_script(
         }
         for foreign_key in &foreign_keys {
             guards.extend(foreign_key.build_guards(table, changes)?);
-            guards.extend(written_rows.build_child_guards(replica, foreign_key)?);
+            guards.extend(written_rows.build_child_guards(
+                replica,
+                foreign_key,
+                &mut leading_queries,
+            )?);
             guards.extend(written_rows.build_parent_guards(foreign_key, &mut leading_queries)?);
             guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
         }
