@@ -21,7 +21,7 @@ fn find_rowid_sequence(body: &WriteBody) -> Option<RowidSequence> {
             let skeleton = StagedScript { parameter_positions: Vec::new(), ..staged.clone() };
             RowidSequence::from_script(&skeleton.assemble_script(Vec::new()).ok()?)
         }
-        WriteBody::Pages(_) | WriteBody::Cancel(_) => None,
+        WriteBody::Pages(_) | WriteBody::Cancel(_) | WriteBody::CancelUndated { .. } => None,
     }
 }
 
