@@ -1,6 +1,6 @@
 # K11: an offline read shows a duplicate key
 
-Status: partly fixed. The duplicate still shows if its twin is beyond 256 pages of the table or was read only through another index, or if the key is that of an UPDATE, a partial or expression index, or a WITHOUT ROWID table. An orphan still shows.
+Status: partly fixed. The duplicate still shows if its twin is beyond 256 resident or 4,096 missing pages of the table or was read only through another index, or if the key is that of a partial or expression index or a WITHOUT ROWID table. An orphan still shows.
 
 ## Found by
 A model tester of the known issues.
@@ -12,15 +12,15 @@ An offline read shows a duplicate unique key or an orphan row.
 A UNIQUE check that needs a missing page is assumed to hold.
 
 ## Fix
-If the index page is missing, a queued INSERT searches the resident rows of its table, and fails as SQLite would.
+If the index page is missing, a queued INSERT or UPDATE searches the resident rows of its table, and fails as SQLite would.
 
 A complete fix does not exist. Two volumes can agree in every resident page and differ in whether the key or the parent exists, so a
 device that hides the row in one of them hides every such insert (L3).
 
 ## Cost
-A queued write visits up to 256 more pages. Without that limit, its cost would grow with the table and with the outbox (R15).
+A queued write visits up to 256 more pages; 16 missing ones count as one. Without that limit, its cost would grow with the table and with the outbox (R15).
 
 ## Tests
-In `testing/cases/`: `known/k11_offline_read_violates_constraints`. `known/k11_duplicate_in_large_table` is expected to fail.
+In `testing/cases/`: `known/k11_offline_read_violates_constraints`, `writes/offline_duplicate_of_resident_row`. `known/k11_duplicate_in_large_table` is expected to fail.
 
 The search first took two NULLs for duplicates, as a model tester found: `writes/offline_null_key_is_refused_as_duplicate`.

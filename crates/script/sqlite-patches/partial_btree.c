@@ -23,7 +23,9 @@
 #define LAZYPAGE_OMITTED_WRITES  3
 
 /* Keeps the cost of a write from growing with its table. See partial_unique.c. */
-#define LAZYPAGE_MAX_SEARCHED_PAGE_COUNT 256
+#define LAZYPAGE_MAX_SEARCHED_PAGE_COUNT 4096
+/* A resident page counts as this many missing ones, which have no rows to compare. */
+#define LAZYPAGE_RESIDENT_PAGE_WEIGHT 16
 
 static int lazypage_control_file(BtShared *pBt, int op, void *pArgument){
   return sqlite3OsFileControl(sqlite3PagerFile(pBt->pPager), op, pArgument);

@@ -9,6 +9,7 @@ typedef struct LazypageKeySearch {
   Index *pIndex;
   KeyInfo *pKeyInfo;
   Mem *aKey;
+  const Mem *pOwnRowid;  /* The row that an UPDATE changes, or NULL */
 } LazypageKeySearch;
 
 /* Returns whether field `iField` of the record is in its first `size` bytes, and equals `pValue`. */
@@ -33,7 +34,7 @@ static int lazypage_is_field_equal(
 
 static int lazypage_has_key(const LazypageKeySearch *pSearch, const CellInfo *pRow){
   Index *pIndex = pSearch->pIndex;
-  int index, isEqual = 1;
+  int index, isEqual = !pSearch->pOwnRowid || sqlite3VdbeIntValue(pSearch->pOwnRowid)!=pRow->nKey;
   for(index=0; index<pIndex->nKeyCol && isEqual; index++){
     int iField = sqlite3TableColumnToStorage(pIndex->pTable, pIndex->aiColumn[index]);
     isEqual = iField>=0 && lazypage_is_field_equal(
@@ -52,6 +53,7 @@ static int lazypage_search_page(const LazypageKeySearch *pSearch, Pgno pgno, int
   if( pBt->searchPageBudget<=0 || depth>=BTCURSOR_MAX_DEPTH ) return 0;
   pBt->searchPageBudget--;
   if( lazypage_probe_page(pBt, pgno)<=0 || getAndInitPage(pBt, pgno, &pPage, 0) ) return 0;
+  pBt->searchPageBudget -= LAZYPAGE_RESIDENT_PAGE_WEIGHT-1;
   for(index=0; pPage->intKey && index<pPage->nCell+!pPage->leaf && !isFound; index++){
     if( pPage->leaf ){
       CellInfo row;
@@ -66,15 +68,25 @@ static int lazypage_search_page(const LazypageKeySearch *pSearch, Pgno pgno, int
 }
 
 /* Returns whether a resident row has the key that the OP_NoConflict `pOp` could not look up. */
-static int lazypage_find_resident_duplicate(Vdbe *p, const Op *pOp){
+static int lazypage_find_resident_duplicate(Vdbe *p, const Op *pOp, const Mem *pOwnRowid){
   VdbeCursor *pC = p->apCsr[pOp->p1];
   HashElem *pElement = sqliteHashFirst(&p->db->aDb[0].pSchema->idxHash);
   for(; pElement; pElement=sqliteHashNext(pElement)){
     Index *pIndex = sqliteHashData(pElement);
     if( pIndex->tnum==pC->pgnoRoot && HasRowid(pIndex->pTable) && !pIndex->pPartIdxWhere ){
-      LazypageKeySearch search = {p->db, pIndex, pC->pKeyInfo, &p->aMem[pOp->p3]};
+      LazypageKeySearch search = {p->db, pIndex, pC->pKeyInfo, &p->aMem[pOp->p3], pOwnRowid};
       return lazypage_search_page(&search, pIndex->pTable->tnum, 0);
     }
   }
   return 0;
+}
+
+/* Returns the address of the constraint's error if another resident row has that key, and otherwise -1.
+** In an UPDATE, sqlite3GenerateConstraintChecks() first compares the entry's rowid with the old one. */
+static int lazypage_check_resident_rows(Vdbe *p, const Op *pOp){
+  int isUpdate = pOp[1].opcode==OP_IdxRowid && pOp[2].opcode==OP_Eq;
+  const Op *pHalt = pOp + (isUpdate ? 3 : 1);
+  const Mem *pOwnRowid = isUpdate ? &p->aMem[pOp[2].p3] : 0;
+  if( pHalt->opcode!=OP_Halt || !lazypage_find_resident_duplicate(p, pOp, pOwnRowid) ) return -1;
+  return (int)(pHalt - p->aOp);
 }

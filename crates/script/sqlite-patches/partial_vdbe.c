@@ -204,11 +204,9 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
     pC->seekResult = 0;
     pC->deferredMoveto = 0;
     pC->cacheStatus = CACHE_STALE;
-    /* In an INSERT, the constraint's error follows. An UPDATE would read the index entry. */
-    if( isProbe && pOp->opcode==OP_NoConflict && pOp[1].opcode==OP_Halt
-     && (pBt->partialMode & LAZYPAGE_MODE_LOCAL) && lazypage_find_resident_duplicate(p, pOp)
-    ){
-      return address+1;
+    if( isProbe && pOp->opcode==OP_NoConflict && (pBt->partialMode & LAZYPAGE_MODE_LOCAL) ){
+      int errorAddress = lazypage_check_resident_rows(p, pOp);
+      if( errorAddress>=0 ) return errorAddress;
     }
     if( isProbe && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->opcode==OP_Found) ) return pOp->p2;
     return address+1;

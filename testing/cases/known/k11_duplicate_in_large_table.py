@@ -1,6 +1,6 @@
 """K11.
-Input: a device has read the last rows of `part`, but not its unique index. Offline, it inserts the
-serial of the last row, and reads those rows again.
+Input: a device has read all rows of `part`, but not its unique index. Offline, it inserts the
+serial of the last row, and reads that row again.
 Expected: (B9, L1) the insert or the read fails. No read shows two rows with one serial.
 Fault: the search for the duplicate ends before that row, and the read shows both.
 """
@@ -14,7 +14,7 @@ for name, row_count in (("control: a small table", 100), ("a large table", 2000)
         {build_series(row_count)} INSERT INTO part SELECT n, n, zeroblob(3000) FROM series;"""
     )
     device, query = cluster.open_replica(volume), f"SELECT serial FROM part WHERE id >= {row_count}"
-    device.query(query)
+    device.query("SELECT sum(length(detail)) FROM part")
     device.set_offline(True)
     capture_error(device.execute, "INSERT INTO part(serial) VALUES (?)", (row_count,))
     result, error = capture_error(device.query, query)
