@@ -215,8 +215,11 @@ impl Engine {
             let mut view = self.open_complete_view()?;
             view.has_unknown_page = view.progress.is_partial;
             let is_too_large = view.get_page_count() >= unknown_page::MAX_PAGE_COUNT;
-            Some(view)
-                .filter(|it| !(it.progress.is_unreadable || it.has_unknown_page && is_too_large))
+            let is_unusable = view.progress.is_unreadable || view.has_unknown_page && is_too_large;
+            if let Some(error) = view.completion_error.take_if(|_| is_unusable) {
+                return Err(error);
+            }
+            (!is_unusable).then_some(view)
         };
         #[cfg(not(feature = "sql"))]
         let view = {

@@ -411,3 +411,19 @@ fn online_strict_write_first_syncs_a_stale_strict_write() {
     device.execute("DELETE FROM total", &[], &strict).unwrap();
     assert_eq!(volume.read_verified("SELECT count(*) FROM total"), 0.into());
 }
+
+#[test]
+fn page_transaction_reports_the_failed_sync_of_a_stale_page_write() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = volume.open_device_with(MemoryStore::default(), Default::default(), |it| it);
+    let mut transaction = device.begin_pages().unwrap();
+    transaction.set_page_count(transaction.get_page_count() + 1);
+    volume.commit_sql("UPDATE job SET status = 'done'");
+    device.sync().unwrap();
+    device.set_offline(true);
+    _ = transaction.submit(&create_options(WriteMode::Strict)).unwrap();
+    assert_eq!(device.begin_pages().err().map(|it| it.kind), Some(ErrorKind::NotResident));
+    let device = volume.copy_device_with_timeout(&device);
+    device.link.set_fault(Fault::BlackHole);
+    assert_eq!(device.begin_pages().err().map(|it| it.kind), Some(ErrorKind::Unavailable));
+}
