@@ -220,6 +220,9 @@ impl MergedRows {
     fn add_row(&mut self, mut row: RowConflict) {
         let order = self.0.len();
         let (_, listed_rows) = self.0.entry(row.encode_identity()).or_insert((order, Vec::new()));
+        // It becomes a part of the listed row, which then has no values of theirs.
+        row.is_deleted_by_them |= row.cause == RowCause::Assigned
+            && listed_rows.iter().any(|it| it.cause == row.cause && it.is_deleted_by_them);
         let had_columns = !row.columns.is_empty();
         for listed in listed_rows.iter_mut() {
             if is_successor(listed, &row) || is_successor(&row, listed) {
