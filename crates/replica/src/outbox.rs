@@ -19,7 +19,7 @@ use lazypage_core::{
 
 use crate::{
     EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode, ledger::Change,
-    retry::VoidRowid, script_file::Extent,
+    script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
@@ -38,11 +38,6 @@ impl OutboxEntry {
             state: EntryState::Discarding,
             ..Self::new(self.reference, self.digest, WriteMode::Script)
         }
-    }
-
-    /// Returns whether it stands for a write whose submission has failed with `Blocked`.
-    pub fn is_blocked_submission(&self) -> bool {
-        self.state == EntryState::Discarding && self.void_rowid.is_some()
     }
 }
 
@@ -226,16 +221,7 @@ impl ReplicaState {
         entry.sequence = entries.get_next_sequence();
         self.mark_base_stale_if_failed(&mut entry);
         self.require_failed_entries(&mut entry)?;
-        if let Err(error) = self.check_void_rows(&entry) {
-            // The caller is told at once, since the next write may name the row. Only the servers can
-            // make the refusal hold for a repetition.
-            if entry.reference.is_supplied {
-                let void_rowid = Some(VoidRowid::Reassignable);
-                let discarded = OutboxEntry { void_rowid, ..entry.to_discarded() };
-                self.ledger.commit_changes(vec![Change::EntryStored(Box::new(discarded))])?;
-            }
-            return Err(error);
-        }
+        self.check_void_rows(&entry)?;
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
     }
