@@ -22,6 +22,20 @@ could not be tried, since the machine had none.
 **Attempt.** In the model, admitting first attempts before retries raised goodput by at most 5 points, and did not pass
 the recovery test ([T1](bug-t1-recovery-at-high-base-load.md)). It would also starve a device that was refused once.
 
+**The hot volume.** Two runs of `hot.toml` in `checked` mode, with a release build on a busy machine, showed two collapses.
+
+| Trigger | Commits/s, from 400 | Scripts sent to the pool's workers | Queueing delay |
+| --- | --- | --- | --- |
+| None; the machine's load rose from about 90 to 130 around the run | 20 to 120 | 0 | 0.1 to 0.3 s |
+| The inline workers were killed three times | About 100, until the load rose too | 1,400 in 10 s, with a full queue | None |
+
+The first fits a lack of CPU. The second is a fault of logic: two failed inline runs of one SQL text exclude that text
+for all devices, and its writes then take turns in the slower pool.
+
+**Attempt.** Each complete inline run repaid 100 ms of its text's debt. At 150 commits/s and the same kills, 325 scripts
+went to the pool instead of 567, in one run each, and both recovered within 3 s. The text was still excluded, so the change
+was dropped. Not tried: charging nothing for a worker that another cause has ended.
+
 The load tool's warm-up now repeats a sync that gets `Overloaded`.
 
 **Test.** Only `node_recovers_at_a_base_load_of_70_percent`, which is expected to fail. The collapse of real processes has
