@@ -40,3 +40,6 @@ fn get_https_path() -> String {
 fn get_hints_path() -> String {
     get_https_path() + "/hints"
 }
+
+/// With this request header, a client accepts `Progress` frames during its upload over HTTPS.
+const UPLOAD_PROGRESS_HEADER: &str = "lazypage-upload-progress";

@@ -107,7 +107,11 @@ async fn call_node(
     body: Bytes,
 ) -> Result<Incoming> {
     let uri = format!("https://{DEVICE_SERVER_NAME}{path}");
-    let request = hyper::Request::builder().method(method).uri(uri).body(Full::new(body));
+    let request = hyper::Request::builder()
+        .method(method)
+        .uri(uri)
+        .header(crate::UPLOAD_PROGRESS_HEADER, "1")
+        .body(Full::new(body));
     let response = sender.send_request(request.map_err(convert_network_error)?).await;
     let response = response.map_err(convert_network_error)?;
     match response.status() {

@@ -5,10 +5,14 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame as BodyFrame, Incoming};
@@ -18,8 +22,9 @@ use hyper::server::conn::{http1, http2};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use lazypage_core::Result;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use lazypage_core::wire::{Frame, encode_frame};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::net::{TcpListener, TcpStream, tcp::OwnedReadHalf};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -44,6 +49,8 @@ const MAX_CONCURRENT_STREAMS: u32 = 64;
 const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Shorter than the time after which a client sends an unanswered request to another node.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) type ResponseBody = StreamBody<BoxStream<'static, Result<BodyFrame<Bytes>, Infallible>>>;
 
@@ -73,7 +80,9 @@ async fn serve_connection(
     if service.handler.admit_handshake(Duration::ZERO).is_err() {
         return timeout(REFUSAL_TIMEOUT, refuse_connection(socket)).await?;
     }
-    let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    let ((reader, writer), received_bytes) = (socket.into_split(), Arc::<AtomicUsize>::default());
+    let reader = CountingReader(reader, received_bytes.clone());
+    let socket = tokio::io::join(BufReader::with_capacity(READ_BUFFER_BYTES, reader), writer);
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
     let session = Arc::<Session>::default();
@@ -90,12 +99,21 @@ async fn serve_connection(
         let is_first_request = !session.is_served();
         let context = RequestContext { remote_address, is_first_request, rtt: None };
         let (service, session) = (service.clone(), session.clone());
+        let received_bytes = received_bytes.clone();
         async move {
             let (head, body) = request.into_parts();
-            let upload = read_request(body, &service);
-            let mut response =
-                route_request(&head, upload, context, session, service.clone()).await;
             let alternative = has_http3.then(|| build_alternative_service(&head)).flatten();
+            let reports_progress = head.headers.contains_key(crate::UPLOAD_PROGRESS_HEADER)
+                && head.method == Method::POST
+                && head.uri.path() == crate::get_https_path();
+            let response = async move {
+                let upload = read_request(body, &service);
+                route_request(&head, upload, context, session, service.clone()).await
+            };
+            let mut response = match reports_progress {
+                true => report_upload_progress(Box::pin(response), received_bytes).await,
+                false => response.await,
+            };
             response.headers_mut().extend(alternative.map(|value| (header::ALT_SVC, value)));
             Ok::<_, Infallible>(response)
         }
@@ -123,6 +141,61 @@ async fn serve_connection(
     tokio::select! {
         result = serve => result.map_err(io::Error::other),
         result = abandonment => result,
+    }
+}
+
+/// Counts the bytes below TLS, since one record can take longer than a client's timeout.
+struct CountingReader(OwnedReadHalf, Arc<AtomicUsize>);
+
+impl AsyncRead for CountingReader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let initial_length = buffer.filled().len();
+        let result = Pin::new(&mut self.0).poll_read(context, buffer);
+        self.1.fetch_add(buffer.filled().len() - initial_length, Relaxed);
+        result
+    }
+}
+
+/// If `response` waits for a slow upload, returns one that has a `Progress` frame for each interval in
+/// which `received_bytes` has grown, and then its frames. A client cannot see TCP's acknowledgements.
+async fn report_upload_progress(
+    mut response: BoxFuture<'static, Response<ResponseBody>>,
+    received_bytes: Arc<AtomicUsize>,
+) -> Response<ResponseBody> {
+    if let Some(response) = wait_for_upload(&mut response, &received_bytes).await {
+        return response;
+    }
+    let parts = stream::unfold(Some((response, received_bytes)), async |state| {
+        let (mut response, received_bytes) = state?;
+        Some(match wait_for_upload(&mut response, &received_bytes).await {
+            Some(response) => {
+                (response.into_body().into_data_stream().map(|Ok(chunk)| chunk).boxed(), None)
+            }
+            None => (
+                stream::iter(encode_frame(&Frame::Progress)).boxed(),
+                Some((response, received_bytes)),
+            ),
+        })
+    });
+    let headers = [(header::CONTENT_TYPE, "application/octet-stream")];
+    build_response(StatusCode::OK, &headers, parts.flatten().boxed())
+}
+
+/// Returns `None` after an interval in which `received_bytes` has grown, and `response` is not ready.
+async fn wait_for_upload<T>(
+    response: &mut BoxFuture<'static, T>,
+    received_bytes: &AtomicUsize,
+) -> Option<T> {
+    let initial_bytes = received_bytes.load(Relaxed);
+    loop {
+        let response = timeout(PROGRESS_INTERVAL, &mut *response).await.ok();
+        if response.is_some() || received_bytes.load(Relaxed) != initial_bytes {
+            return response;
+        }
     }
 }
 
