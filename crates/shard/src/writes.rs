@@ -141,18 +141,6 @@ impl Shard {
         Ok(self.get_outcome_retention().min(shortest))
     }
 
-    /// On the leader, returns the Unix time of the commit at the record floor, plus the complete outcome
-    /// age. Every expired outcome has that age by then, whatever the wall clock reads now.
-    pub async fn find_outcome_expiry_ms(&self, volume_id: VolumeId) -> Result<Option<u64>> {
-        /// The floor may rise before the caller's write is decided.
-        const MAX_LOOKAHEAD_MS: u64 = 24 * 60 * 60 * 1000;
-        let age_ms = convert_to_millis(self.get_complete_outcome_age(volume_id)?);
-        let clock_ms = self.read_clock(self.get_serving_term()?) + MAX_LOOKAHEAD_MS.min(age_ms / 4);
-        let lsn = self.lock_state().get_volume(volume_id)?.retention.predict_record_floor(clock_ms);
-        let commit = self.list_commits(volume_id, Some(lsn), 1).await?.pop();
-        Ok(commit.filter(|it| it.lsn == lsn).map(|it| it.time_ms.saturating_add(age_ms)))
-    }
-
     /// Returns the Unix time of the volume's import, if that has replaced an earlier volume.
     pub fn get_restore_time_ms(&self, volume_id: VolumeId) -> Result<Option<u64>> {
         Ok(self.lock_state().get_volume(volume_id)?.restored_at_ms)

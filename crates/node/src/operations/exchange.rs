@@ -25,10 +25,9 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 /// The longest reservation of an administrator, who can also renew it.
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
-/// Applies [`bound_creation`]. If only the node's clock makes the write old, that clock may have jumped,
-/// and the time of the expired outcomes replaces it. A write from before the volume's restore is dated to
-/// LSN 0 too, since the imported file may contain it.
-pub(super) async fn date_write(
+/// Applies [`bound_creation`]. A write from before the volume's restore is dated to LSN 0 too, since the
+/// imported file may contain it.
+pub(super) fn date_write(
     context: &Context<'_>,
     volume_id: VolumeId,
     reference: WriteRef,
@@ -36,9 +35,7 @@ pub(super) async fn date_write(
     device_time_ms: Option<u64>,
 ) -> Result<WriteRef> {
     let retention = context.shard.get_complete_outcome_age(volume_id)?;
-    let bound_at =
-        |now_ms| bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention);
-    let mut now_ms = context.node.clock.read_time_ms();
+    let now_ms = context.node.clock.read_time_ms();
     if reference.created_lsn.is_none()
         && let Some(restored_at_ms) = context.shard.get_restore_time_ms(volume_id)?
     {
@@ -47,12 +44,7 @@ pub(super) async fn date_write(
             return Ok(WriteRef { created_lsn: Some(0), ..reference });
         }
     }
-    if bound_at(now_ms).created_lsn.is_some()
-        && device_time_ms.is_some_and(|time_ms| bound_at(time_ms).created_lsn.is_none())
-    {
-        now_ms = context.shard.find_outcome_expiry_ms(volume_id).await?.unwrap_or(now_ms);
-    }
-    Ok(bound_at(now_ms))
+    Ok(bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention))
 }
 
 /// Serves `exchange`.
@@ -102,8 +94,7 @@ pub async fn run_exchange(
             }
             if let Some(queued_at_ms) = queued_at_ms {
                 write.reference =
-                    date_write(context, volume_id, write.reference, queued_at_ms, device_time_ms)
-                        .await?;
+                    date_write(context, volume_id, write.reference, queued_at_ms, device_time_ms)?;
             }
             loaded_writes.push(write);
         }

@@ -30,11 +30,6 @@ impl Floor {
         self.lsn
     }
 
-    /// Returns the LSN after the steps that are due at `clock_ms`.
-    pub fn predict_lsn(&self, clock_ms: u64) -> Lsn {
-        self.steps.iter().rfind(|step| step.0 <= clock_ms).map_or(self.lsn, |step| step.1)
-    }
-
     /// Schedules the floor to reach `lsn` no earlier than `retention_ms` after `now_ms`.
     pub fn schedule_step(&mut self, lsn: Lsn, now_ms: u64, retention_ms: u64) {
         let deadline_ms = round_deadline(now_ms, retention_ms, STEP_COUNT);

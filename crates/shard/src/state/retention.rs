@@ -114,11 +114,6 @@ impl Retention {
         self.record_floor.get_lsn().min(self.get_snapshot_floor())
     }
 
-    /// Returns an upper bound of the record floor at `clock_ms`.
-    pub fn predict_record_floor(&self, clock_ms: u64) -> Lsn {
-        self.record_floor.predict_lsn(clock_ms)
-    }
-
     /// Returns the shortest time for which a recent commit has kept its outcome record.
     pub fn get_shortest_record_ms(&self) -> Option<u64> {
         self.shortest_record_period.map(|period| period.record_ms)
