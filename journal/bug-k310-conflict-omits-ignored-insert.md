@@ -15,13 +15,13 @@ The rebase limits a statement to the changes that it made on the device. It desc
 not the inserts.
 
 ## Fix
-The row of an `INSERT ... VALUES` is listed as `Read` and deleted by them, and `KeepMine` inserts it. The other two cases list a `Read`
-row without a key, and `KeepMine` keeps the device's result.
+The row of an `INSERT ... VALUES` is listed as `Read` and deleted by them. The other two cases list a `Read` row without a key.
+`KeepMine` accepts that, and keeps the device's changes. A first version also inserted the row, which caused K348 and K349.
 
 ## Cost
-None known. In a `strict` write, an ignored row that precedes an inserted one of the same statement takes that rowid. The conflict
-then lists the latter row, and `KeepMine` inserts only that.
+The application forces the write to get the row. In a `strict` write, an ignored row that precedes an inserted one of the same statement
+takes that rowid, and the conflict lists the latter row.
 
 ## Tests
-`clients/conflict_omits_ignored_insert`, `ignored_insert_of_a_deleted_row_is_listed_and_restored`,
+`clients/conflict_omits_ignored_insert`, `ignored_insert_of_a_deleted_row_is_listed`,
 `insert_whose_query_matches_another_row_is_listed` and `caught_failure_that_no_longer_occurs_is_listed`.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Value, tokens::tokenize};
 
 use super::{
-    RowCause, RowConflict, choice::Choice, edits::has_assigned_key, encode_row_key, rewrite::Form,
+    RowCause, RowConflict, edits::has_assigned_key, encode_row_key, rewrite::Form,
     rowids::MovedRowids, run::StatementRun,
 };
 
@@ -56,8 +56,8 @@ fn describe_ignored_insert(insert: &RowChange) -> RowConflict {
     let key = if has_assigned_key(insert) { Vec::new() } else { insert.key.clone() };
     let mut row = RowConflict::new(&insert.table, key, RowCause::Read);
     row.is_deleted_by_them = true;
-    for (name, _, mine) in &insert.columns {
-        row.add_column(name, [&Value::Null, &mine.to_abbreviated(), &Value::Null]);
+    for (name, _, value) in &insert.columns {
+        row.add_column(name, [value, &Value::Null, &Value::Null]);
     }
     row
 }
@@ -133,29 +133,6 @@ impl<'a> Deviation<'a> {
             && self.extra.iter().all(|change| change.kind == RowChangeKind::Update)
     }
 
-    /// Returns the rows of an `INSERT ... VALUES` that the device ignored and `run` inserts, if those
-    /// are its only deviation and `choice` accepts all of them. Its SQL then runs again.
-    pub fn find_restored_rows(
-        &self,
-        run: &StatementRun,
-        choice: Option<&Choice>,
-    ) -> Option<Vec<RowConflict>> {
-        let is_restoration = !self.extra.is_empty()
-            && self.missing.is_empty()
-            && self.differing.is_empty()
-            && self
-                .extra
-                .iter()
-                .all(|it| (it.kind, it.source) == (RowChangeKind::Insert, ChangeSource::Statement))
-            && has_values_clause(&run.old.sql);
-        let rows = is_restoration
-            .then(|| Vec::from_iter(self.extra.iter().copied().map(describe_ignored_insert)))?;
-        let is_accepted = |RowConflict { table, key, .. }: &RowConflict| {
-            choice.is_none_or(|it| it.accepts_read(table, key) && !it.keeps_theirs(table, key))
-        };
-        rows.iter().all(is_accepted).then_some(rows)
-    }
-
     /// Describes the existing rows that the statement would now change, and the rows for which it
     /// would compute other values. An expected change has its ordinal.
     pub fn describe_rows(&self, run: &StatementRun) -> Vec<(Option<u32>, RowConflict)> {
@@ -203,6 +180,16 @@ impl<'a> Deviation<'a> {
                 .iter()
                 .for_each(|it| row.add_column(&it.0, [&Value::Null, &it.2, &Value::Null]));
             rows.push((Some(change.ordinal), row));
+        }
+        if self.missing.is_empty() && has_values_clause(&run.old.sql) {
+            let inserts = self.extra.iter().filter(|it| {
+                (it.kind, it.source) == (RowChangeKind::Insert, ChangeSource::Statement)
+            });
+            rows.extend(
+                inserts
+                    .filter(|_| self.differing.is_empty())
+                    .map(|it| (None, describe_ignored_insert(it))),
+            );
         }
         // No recording shows which rows the query of an insert has read.
         if let (Some(insert), true) =

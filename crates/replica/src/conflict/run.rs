@@ -246,7 +246,6 @@ impl<'a> Planner<'a> {
             && run.old_changes.is_pinnable
             && !(deviation.is_empty() && run.has_primary_changes())
             && !run.is_table_copy()
-            && deviation.find_restored_rows(run, self.choice).is_none()
         {
             let collisions = deviation.resembles_upsert().then(|| deviation.list_missing_inserts());
             self.original_runs

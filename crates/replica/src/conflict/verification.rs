@@ -109,9 +109,7 @@ impl ResolvedStatement<'_> {
         let Self { run, deviation, differences, .. } = self;
         let is_reproduced = match run.rewriting.form {
             Form::Dropped | Form::Upsert => true,
-            Form::Original if run.has_primary_changes() => {
-                deviation.is_empty() || deviation.find_restored_rows(run, Some(choice)).is_some()
-            }
+            Form::Original if run.has_primary_changes() => deviation.is_empty(),
             Form::Original => !differences.has_other_rows,
             Form::Pinned => {
                 let mut updates =

@@ -183,9 +183,6 @@ impl Rebase<'_, '_> {
             history.add_written(&differences.transitions[1]);
             if run.rewriting.form == Form::Pinned {
                 describe_pinned_statement(planner, &run, deviation, rebased);
-            } else if let Some(rows) = deviation.find_restored_rows(&run, self.choice) {
-                rebased.rows.extend(rows);
-                differences.harmless.clear();
             }
             let new = &mut recorded.statements[run.rewriting.indexes.clone()];
             is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
