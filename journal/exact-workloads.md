@@ -56,7 +56,8 @@ reinserts them. Six of its first 100 seeds (from 1100000) failed:
 | 1100085, 1100096 | Not traced. On newer code one had the symptom of 1100010, and the other passed |
 
 Seed 16 showed a third fault of the checker: the upsert of a `script` write may update another device's row instead of inserting its own.
-Seed 1200141 showed a fourth: it required a write from which a resolution had already removed the common cell. Other seeds found K338.
+Seed 1200141 showed a fourth: it required a write from which a resolution had already removed the common cell.
+Seed 12 showed a fifth: after one blocker of a write is discarded, the retry of another queues that write again. Other seeds found K338.
 
 Two other changes came with it. No SQL worker has a CPU limit, and a thread's CPU clock stands still, so that no result depends on the
 machine's load. A full disk usually still accepts bytes within a file's last block, so that the journal can grow while the cache cannot.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
     Client, DeviceStore, EarlyRows, Error, ErrorKind, Lsn, MemoryStore, ReadOptions, ReadToken,
-    Replica, ReplicaOptions, Result, SyncReport, parse_script,
+    Replica, ReplicaOptions, Result, SyncReport, WriteState, parse_script,
 };
 use lazypage_core::Access;
 use lazypage_history::{ReplicaRecorder, event::Timestamp, read_clock};
@@ -269,6 +269,9 @@ impl<M: Machine> Application<M> {
             assert!(round < 1000, "P7: the outbox does not drain: {outbox:#?}");
             if outbox.is_empty() {
                 break;
+            }
+            for entry in outbox.iter().filter(|entry| entry.state == WriteState::Blocked) {
+                self.workload.log.lock().get_fate(entry.transaction_id).was_blocked = true;
             }
             self.handle_refusal(&outbox)?;
         }

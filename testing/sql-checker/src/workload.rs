@@ -74,6 +74,8 @@ pub struct Fate {
     pub repetition_count: usize,
     /// The application asked by name for a run on newer data, without checks.
     pub was_forced: bool,
+    /// The outbox has listed it as blocked, so only a call of the application can queue it again.
+    pub was_blocked: bool,
     pub resolutions: Vec<ConflictResolution>,
     /// The application was told that the write was not applied, and then gave it up.
     pub is_abandoned: bool,

@@ -61,6 +61,10 @@ impl Audit<'_> {
             }
             for (position, earlier_index) in write.seen_writes.iter().enumerate() {
                 let earlier = &self.log.writes[*earlier_index];
+                // The retry of another blocker releases a write, once the rest are discarded.
+                if write.fate.was_blocked && earlier.fate.is_abandoned {
+                    continue;
+                }
                 let changes = earlier.local_changes.as_ref().zip(write.local_changes.as_ref());
                 let is_required = |(earlier, later): (&Changes, &Changes)| {
                     let mut intermediates = write.seen_writes[position + 1..].iter();
