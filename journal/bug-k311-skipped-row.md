@@ -8,6 +8,6 @@ Found by a model tester of the clients, in the extension. An offline COMMIT skip
 
 **Fix.** `constraints.rs` turns those constraints into queries, unless the base shows that the statement matched no row, or that a compared collision explains it.
 
-**Cost.** More reads are listed, and always if a scanned table is large or not resident. SQLite does not tell a failure from an empty match, so after an earlier write of its table, the latter counts as a failure.
+**Cost.** More reads are listed, and always if a scanned table is large or not resident. SQLite does not tell a failure from an empty match, so after an earlier write of its table, the latter can count as a failure (K350).
 
 **Tests.** `extension/skipped_row_is_not_checked`.

@@ -13,8 +13,8 @@ fn format_scan<'a>(table: &str, columns: impl Iterator<Item = &'a String>) -> St
     format!("SELECT {columns} FROM {}", quote_name(table))
 }
 
-/// Returns whether `write` may give a row new values of the key `names`, none of which is NULL.
-fn may_store_key(write: &WriteStatement, target: &Target, names: &[&String]) -> bool {
+/// Returns whether `write`, acting as `verb`, may give a row new values of the key `names`, none of which is NULL.
+fn may_store_key(write: &WriteStatement, verb: Verb, target: &Target, names: &[&String]) -> bool {
     let table = &target.table;
     let is_column = |name: &str| table.columns.iter().any(|it| it.name.eq_ignore_ascii_case(name));
     let is_rowid = |name: &str| {
@@ -25,7 +25,7 @@ fn may_store_key(write: &WriteStatement, target: &Target, names: &[&String]) -> 
         left.eq_ignore_ascii_case(right) || (is_rowid(left) && is_rowid(right))
     };
     let is_computed = |name: &str| !is_column(name) && !is_rowid(name);
-    match write.verb {
+    match verb {
         Verb::Insert => names.iter().all(|name| {
             is_computed(name)
                 || target.columns_with_default.has_name(name)
@@ -45,7 +45,8 @@ pub fn build_key_scan(
     key: &[(String, String)],
 ) -> Option<String> {
     let names = Vec::from_iter(key.iter().map(|(name, _)| name));
-    may_store_key(write, target, &names).then(|| format_scan(&target.table.name, names.into_iter()))
+    may_store_key(write, write.verb, target, &names)
+        .then(|| format_scan(&target.table.name, names.into_iter()))
 }
 
 /// Returns the query of `results` for the rows that the UPDATE or DELETE `write` matches.
@@ -65,16 +66,27 @@ pub fn list_skipped_row_queries(write: &WriteStatement, target: &Target) -> Vec<
     scans.chain(target.has_row_check.then(format_query)).collect()
 }
 
-/// Returns the queries of the parents and children that can have made `write` fail.
+/// Returns the queries of the constraints that can have made the DO UPDATE of `write` fail.
+pub fn list_failed_upsert_queries(write: &WriteStatement, target: &Target) -> Vec<String> {
+    let keys = target.unique_keys.iter().map(|key| Vec::from_iter(key.iter().map(|it| &it.0)));
+    let keys = keys.filter(|names| may_store_key(write, Verb::Update, target, names));
+    let all_columns = String::new();
+    let rows = (target.has_row_check && !write.assignments.is_empty()).then(|| vec![&all_columns]);
+    keys.chain(rows).map(|names| format_scan(&target.table.name, names.into_iter())).collect()
+}
+
+/// Returns the queries of the parents and children that can have made `write` fail, and the names of
+/// the tables that its cascades can reach.
 pub fn list_foreign_key_queries(
     write: &WriteStatement,
     target: &Target,
     keys: &[ForeignKey],
-) -> Vec<String> {
+) -> (Vec<String>, Vec<String>) {
     let format_side = |side: &KeyColumns| format_scan(&side.table, side.columns.iter());
     let is_assigned = |side: &KeyColumns| {
         let mut names = write.assignments.iter().map(|it| &it.0);
-        (write.verb == Verb::Update && may_store_key(write, target, &Vec::from_iter(&side.columns)))
+        (write.verb == Verb::Update
+            && may_store_key(write, write.verb, target, &Vec::from_iter(&side.columns)))
             || names.any(|name| side.columns.iter().any(|it| it.eq_ignore_ascii_case(name)))
     };
     let mut queries = Vec::new();
@@ -83,7 +95,7 @@ pub fn list_foreign_key_queries(
     {
         if is_assigned(child) {
             queries.extend([child, parent].map(format_side));
-        } else if may_store_key(write, target, &Vec::from_iter(&child.columns)) {
+        } else if may_store_key(write, write.verb, target, &Vec::from_iter(&child.columns)) {
             let values = format_inserted_values(write, &target.table, child.columns.iter());
             let names = Vec::from_iter(parent.columns.iter().map(|it| quote_name(it))).join(", ");
             let scan = format_side(parent);
@@ -98,11 +110,13 @@ pub fn list_foreign_key_queries(
             && (write.verb == Verb::Delete || write.is_replace || is_assigned(&key.parent))
     };
     let mut pending_keys = Vec::from_iter(other_keys.extract_if(.., loses_parent));
+    let mut descendants = Vec::new();
     // A cascade can fail at any descendant.
     while let Some(ForeignKey { child, .. }) = pending_keys.pop() {
         queries.push(format_side(child));
+        descendants.push(child.table.clone());
         let is_next = |key: &mut &ForeignKey| key.parent.table.eq_ignore_ascii_case(&child.table);
         pending_keys.extend(other_keys.extract_if(.., is_next));
     }
-    queries
+    (queries, descendants)
 }

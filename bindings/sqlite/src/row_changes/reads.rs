@@ -10,17 +10,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{ReadToken, Script, Statement, Value, params};
-use lazypage_core::script::TokenQuery;
+use lazypage_core::script::{RowChangeKind, TokenQuery};
 use lazypage_core::{Result, error};
 
-use super::constraints::{format_row_query, list_foreign_key_queries, list_skipped_row_queries};
-use super::events::StatementRun;
+use super::constraints::{
+    format_row_query, list_failed_upsert_queries, list_foreign_key_queries,
+    list_skipped_row_queries,
+};
+use super::events::{RowKey, StatementRun};
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::queries::{Target, build_collision_query, list_queries};
 use super::table::quote_name;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
-use crate::words::{Names, has_keyword, has_subquery, split_before, split_words};
+use crate::words::{Names, has_keyword, has_subquery, list_equalities, split_before, split_words};
 use crate::write_statement::{Verb, WriteStatement};
 
 /// Ends a query of the application among the statements of a derived script.
@@ -219,7 +222,7 @@ impl<'a> Reads<'a> {
                 reads.add_query(index, text, &sql);
             }
             match name {
-                Some(name) => reads.add_constraints(index, run, write, &targets[name])?,
+                Some(name) => reads.add_constraints(&runs[..index], run, write, &targets[name])?,
                 None => {
                     reads.trigger_context.may_have_failed |=
                         schema.has_view(&write.table) && run.logged.events.is_empty()
@@ -274,19 +277,55 @@ impl<'a> Reads<'a> {
         Some(!query.statement.expect?.result?.sample?.rows.is_empty())
     }
 
-    /// Adds the reads of the constraints that may have rejected a row of `run`, which is statement `index`.
+    /// Returns whether the UPDATE or DELETE `write` matches neither a row of the base, nor one that
+    /// `earlier_runs` have written.
+    fn has_no_match(
+        &self,
+        earlier_runs: &[StatementRun],
+        text: &BoundSql,
+        write: &WriteStatement,
+        target: &Target,
+    ) -> bool {
+        let has_all_events = |run: &StatementRun| {
+            run.write.is_none_or(|it| it.table != write.table)
+                || (run.logged.row_count == Some(run.count_target_rows()) && !run.has_guessed_rows)
+        };
+        let events = (earlier_runs.iter().flat_map(|run| &run.events)).filter(|it| {
+            it.kind != RowChangeKind::Delete && it.table.eq_ignore_ascii_case(&write.table)
+        });
+        let rowids = Option::<Vec<_>>::from_iter(events.map(|event| match event.key {
+            RowKey::Rowid(rowid) => Some(rowid.to_string()),
+            RowKey::Primary(_) => None,
+        }));
+        let Some(rowids) = rowids.map(|rowids| rowids.join(",")) else { return false };
+        let is_empty = |sql: &str| self.probe_query(0, text, sql) == Some(false);
+        let selects_other_rowid = |(column, value): &(String, &str)| {
+            target.table.get_rowid_name().is_some_and(|it| it.eq_ignore_ascii_case(column))
+                && is_empty(&format!("SELECT 1 WHERE CAST(({value}) AS NUMERIC) IN ({rowids})"))
+        };
+        let sql = format_row_query(write, "1");
+        is_row_filter(self.commit, &sql)
+            && earlier_runs.iter().all(has_all_events)
+            && (rowids.is_empty()
+                || list_equalities(write.condition).iter().any(selects_other_rowid))
+            && is_empty(&sql)
+    }
+
+    /// Adds the reads of the constraints that may have rejected a row of `run`.
     fn add_constraints(
         &mut self,
-        index: usize,
+        earlier_runs: &[StatementRun],
         run: &StatementRun,
         write: &WriteStatement,
         target: &Target,
     ) -> Result<()> {
-        let text = &run.logged.text;
+        let (index, text) = (earlier_runs.len(), &run.logged.text);
         // SQLite reports the same for a statement that fails and for one that matches no row.
         let may_have_failed = run.logged.row_count == Some(0) || has_keyword(&text.sql, &["fail"]);
-        let mut queries = Vec::new();
-        if write.verb == Verb::Insert {
+        let changed_count = run.logged.row_count.filter(|_| !may_have_failed).unwrap_or(0);
+        let format_surplus_query =
+            || format!("{} LIMIT 1 OFFSET {changed_count}", format_row_query(write, "1"));
+        let queries = if write.verb == Verb::Insert {
             let mut collisions = (target.unique_keys.iter())
                 .filter_map(|key| build_collision_query(write, &target.table, key));
             let is_single_row = write.list_value_rows().is_some_and(|rows| rows.len() == 1);
@@ -299,18 +338,27 @@ impl<'a> Reads<'a> {
             {
                 return Ok(());
             }
+            list_failed_upsert_queries(write, target)
         } else if (may_have_failed || write.is_ignoring || target.may_skip_rows)
-            && self.probe_query(index, text, &format_row_query(write, "1")) != Some(false)
+            && self.probe_query(index, text, &format_surplus_query()) != Some(false)
+            && (index > MAX_QUERY_COUNT || !self.has_no_match(earlier_runs, text, write, target))
         {
-            queries = list_skipped_row_queries(write, target);
+            list_skipped_row_queries(write, target)
         } else {
             return Ok(());
-        }
-        if may_have_failed {
-            self.trigger_context.may_have_failed |= self.commit.schema.has_trigger(&write.table);
-            queries.extend(list_foreign_key_queries(write, target, self.load_foreign_keys()?));
-        }
+        };
         queries.iter().for_each(|sql| self.add_query(index, text, sql));
+        if may_have_failed {
+            let schema = self.commit.schema;
+            self.trigger_context.may_have_failed |= schema.has_trigger(&write.table);
+            let (queries, descendants) =
+                list_foreign_key_queries(write, target, self.load_foreign_keys()?);
+            queries.iter().for_each(|sql| self.add_query(index, text, sql));
+            // The trigger of a failed cascade leaves no event.
+            if descendants.iter().any(|name| schema.has_trigger(name)) {
+                self.scan_accessed_tables();
+            }
+        }
         Ok(())
     }
 
@@ -340,7 +388,7 @@ impl<'a> Reads<'a> {
             queries = list_skipped_row_queries(write, target);
         }
         if self.trigger_context.may_have_failed {
-            queries.extend(list_foreign_key_queries(write, target, self.load_foreign_keys()?));
+            queries.extend(list_foreign_key_queries(write, target, self.load_foreign_keys()?).0);
         }
         queries.iter().for_each(|query| self.scan_named_tables(query));
         Ok(())
