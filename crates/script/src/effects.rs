@@ -8,7 +8,7 @@ use lazypage_core::script::{
     MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert, ShownRow,
     TableEffects, hash_name, is_placeholder,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::{RowEvent, RowImage};
 use crate::random_keys::{RandomKeyTracker, RandomRow, UnclassifiedValues};
@@ -24,14 +24,21 @@ pub fn shorten_hash(hash: u64) -> ShortHash {
     (hash as u32).to_le_bytes()
 }
 
+pub fn combine_hashes(first: u64, second: u64) -> u64 {
+    xxh3_64([first, second].map(u64::to_le_bytes).as_flattened())
+}
+
 /// Where the values of an inserted row come from. See `sqlite-patches/insert_source.c`.
 #[derive(Default)]
 #[repr(C)]
 pub struct InsertSource {
     key_hash: u64,
+    trigger_hash: u64,
+    values_index: u64,
     unique_columns: u64,
     is_from_loop: c_int,
     lacks_keys: c_int,
+    has_values_clause: c_int,
     skips_loops: c_int,
 }
 
@@ -39,6 +46,9 @@ struct InsertedRow {
     rowid: i64,
     rowid_name: Option<RowName>,
     random_row: Option<RandomRow>,
+    /// Covers the row of the VALUES clause and the triggers that have caused the insert.
+    origin_hash: u64,
+    /// Covers its key and its origin.
     key_hash: u64,
     value_hash: u64,
     /// For a row that a loop has produced: covers its key and those of its source rows.
@@ -180,7 +190,9 @@ impl EffectTracker {
     /// Returns the description of the insert that [`Self::add_change`] receives next, to be filled in.
     pub fn begin_insert(&mut self, table: &Table, is_direct: bool) -> &mut InsertSource {
         let skips_loops = self.is_of_values_clause(table, is_direct).into();
-        self.insert_source = InsertSource { skips_loops, ..InsertSource::default() };
+        let has_values_clause = self.values_table.is_some().into();
+        self.insert_source =
+            InsertSource { has_values_clause, skips_loops, ..InsertSource::default() };
         &mut self.insert_source
     }
 
@@ -220,12 +232,19 @@ impl EffectTracker {
         if is_reserved == Some(false) {
             self.highest_surplus_rowid = self.highest_surplus_rowid.max(rowid);
         }
-        let value_hash = if is_of_values_clause { key_hash } else { !value_hash };
         let group = self.groups.entry((table_hash, is_of_values_clause)).or_default();
         group.row_count += 1;
         let source = std::mem::take(&mut self.insert_source);
+        // All inserts of a statement share one sequence of rowids, so a key alone identifies no row.
+        let origin_hash = combine_hashes(source.trigger_hash, source.values_index);
+        let can_repeat = table.is_ordinary() && source.is_from_loop == 0;
+        let repetitions =
+            group.first_rows.iter().filter(|it| can_repeat && it.origin_hash == origin_hash);
+        let key_hash =
+            combine_hashes(key_hash, combine_hashes(origin_hash, repetitions.count() as u64));
+        let value_hash = if is_of_values_clause { key_hash } else { !value_hash };
         let source_hash = (source.is_from_loop != 0).then(|| match source.lacks_keys {
-            0 => xxh3_64_with_seed(&source.key_hash.to_le_bytes(), key_hash),
+            0 => combine_hashes(key_hash, source.key_hash),
             _ => value_hash,
         });
         let hashes = [source_hash.unwrap_or(value_hash), value_hash];
@@ -257,6 +276,7 @@ impl EffectTracker {
                 rowid,
                 rowid_name: rowid_name.filter(|_| has_final_rowid),
                 random_row,
+                origin_hash,
                 key_hash,
                 value_hash,
                 source_hash,

@@ -94,8 +94,9 @@ pub struct ShownRow {
     pub table: ShortHash,
     /// Whether the statement itself inserts it, and not a trigger.
     pub is_direct: bool,
-    /// Another run has inserted the same row if it has one of these. The first covers its key, and
-    /// those of the rows that a SELECT has made it from. The second covers all its values, and stands for
+    /// Another run has inserted the same row if it has one of these. The first covers its key, the
+    /// row of the VALUES clause and the triggers that have caused it, and
+    /// the keys of the rows that a SELECT has made it from. The second covers all its values, and stands for
     /// the first too if those rows have no keys. For a random name, the first also covers which of its
     /// statement's random numbers the row has received.
     pub hashes: [ShortHash; 2],

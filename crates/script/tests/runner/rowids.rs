@@ -1,6 +1,8 @@
 //! Rowids are the same on the device and on the server, whatever other devices insert.
 
-use lazypage_core::script::{ConflictKind, RowidAllocator, RowidSource, Script, Statement, Value};
+use lazypage_core::script::{
+    ConflictKind, RowName, RowidAllocator, RowidSource, Script, Statement, Value, hash_name,
+};
 use lazypage_script::{RunMode, RunOptions};
 
 use crate::support::{Volume, create_script, expect_conflict};
@@ -183,6 +185,77 @@ fn surplus_rows_sort_after_the_shown_rows_of_their_write() {
     assert_eq!(list_integers(&mut server, query)[..2], shown_rowids);
     let names = server.query("SELECT name FROM job WHERE id > 1 ORDER BY id");
     assert_eq!(names, "'first';'last';'a';'b'");
+}
+
+/// Runs `sql` on a device, and on the server after `concurrent_sql`. Checks that the commit confirms
+/// exactly the shown rowids of `task` whose `name` is unchanged, and returns their number.
+fn count_confirmed_rowids(trigger_sql: &str, sql: &str, concurrent_sql: &str) -> usize {
+    let mut server = Volume::create_server(&format!(
+        "CREATE TABLE task (id INTEGER PRIMARY KEY, name UNIQUE, rank);
+        CREATE TABLE job (name); CREATE TABLE urgent (name, rank);
+        INSERT INTO urgent VALUES ('a', 1); {trigger_sql}"
+    ));
+    let mut device = server.create_device();
+    let shown = device.run_script(&create_script(sql), RunMode::RecordScript).unwrap();
+    server.query(concurrent_sql);
+    let effects = server.submit_script(&shown.script.unwrap()).unwrap().rows.effects.unwrap();
+    let mut confirmed_count = 0;
+    for row in shown.shown_rows.iter().filter(|row| row.table == hash_name("task")) {
+        let RowName::AssignedRowids(rowid, _) = row.name else { continue };
+        let query = format!("SELECT name FROM task WHERE id = {rowid}");
+        let is_same_row = device.volume.query(&query) == server.query(&query);
+        assert_eq!(
+            effects.contains_row(&row.hashes),
+            is_same_row,
+            "{trigger_sql}; {sql}; {concurrent_sql}"
+        );
+        confirmed_count += usize::from(is_same_row);
+    }
+    confirmed_count
+}
+
+#[test]
+fn shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin() {
+    let create_trigger = |event: &str, body: &str| {
+        format!(
+            "CREATE TRIGGER extra {event} WHEN new.name IN (SELECT name FROM urgent) BEGIN {body}; END"
+        )
+    };
+    let call =
+        "INSERT INTO task (name, rank) VALUES ('call ' || new.name, (SELECT rank FROM urgent))";
+    let after = &create_trigger("AFTER INSERT ON task", call);
+    let before = &create_trigger("BEFORE INSERT ON task", call);
+    let ignore = &create_trigger("BEFORE INSERT ON task", "SELECT RAISE(IGNORE)");
+    let on_job = &create_trigger("AFTER INSERT ON job", call);
+    let branches = "CREATE TRIGGER extra AFTER INSERT ON job BEGIN
+        INSERT INTO task (name) SELECT 'x' || new.name WHERE (SELECT name FROM urgent) = 'a';
+        INSERT INTO task (name) SELECT 'y' || new.name WHERE (SELECT name FROM urgent) = 'b'; END";
+    let tasks = "INSERT OR IGNORE INTO task (name, rank)
+        VALUES ('a', 0), ('b', (SELECT rank FROM urgent)), ('c', 0)";
+    let (jobs, copy) =
+        ("INSERT INTO job VALUES ('a'), ('b')", "INSERT INTO job SELECT name FROM urgent");
+    let (replace, edit) = ("UPDATE urgent SET name = 'b'", "UPDATE urgent SET rank = 2");
+    let duplicate = "INSERT INTO task (name) VALUES ('a')";
+    for (trigger_sql, sql, concurrent_sql, expected_count) in [
+        ("", tasks, edit, 3),
+        ("", tasks, duplicate, 2),
+        ("", tasks, after, 1),
+        (after, tasks, edit, 4),
+        (after, tasks, replace, 2),
+        (after, tasks, duplicate, 0),
+        (after, tasks, "DELETE FROM urgent", 1),
+        (before, tasks, replace, 2),
+        (ignore, tasks, replace, 1),
+        (on_job, jobs, edit, 1),
+        (on_job, jobs, replace, 0),
+        (on_job, copy, duplicate, 1),
+        (on_job, copy, replace, 0),
+        (branches, jobs, edit, 2),
+        (branches, jobs, replace, 0),
+    ] {
+        let count = count_confirmed_rowids(trigger_sql, sql, concurrent_sql);
+        assert_eq!(count, expected_count, "{trigger_sql}; {sql}; {concurrent_sql}");
+    }
 }
 
 #[test]
