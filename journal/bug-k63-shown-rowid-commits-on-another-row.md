@@ -24,7 +24,7 @@ key leaves the same database as an UPDATE, so it counts as the same row.
 
 A computed key, such as `random() % 1000000`, contains no recognizable part of its number. So the device runs the script again with
 another seed, and each value that only the first run stores is a name too. The same holds for the values that an UPDATE assigns.
-The hash of a named row covers which of its statement's random numbers it has received, and that of a long key covers its end.
+The hash of a named row covers the named value (K322), and that of a long key covers its end.
 
 ## Cost
 A second run on the device, if a write draws a random number and then updates rows or inserts them in a loop. An outcome has

@@ -55,6 +55,10 @@ impl NamedValues {
             RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
             RowName::UnlistedRandomKeys => true,
             RowName::RandomFragment(fragment) => self.fragments.binary_search(&fragment).is_ok(),
+            RowName::CopiedFragment(fragment, column) => {
+                self.fragments.binary_search(&fragment).is_ok()
+                    && later.accesses.may_read_column(row.table, column)
+            }
             RowName::ShortRandomKey(key, column) => {
                 self.keys.binary_search(&key).is_ok()
                     && later.accesses.may_read_column(row.table, column)
@@ -101,7 +105,10 @@ impl NamedValues {
 fn has_random_key(row: &ShownRow) -> bool {
     matches!(
         row.name,
-        RowName::RandomKey(_) | RowName::RandomFragment(_) | RowName::ShortRandomKey(..)
+        RowName::RandomKey(_)
+            | RowName::RandomFragment(_)
+            | RowName::ShortRandomKey(..)
+            | RowName::CopiedFragment(..)
     )
 }
 

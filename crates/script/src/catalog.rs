@@ -110,6 +110,31 @@ impl SchemaChange {
     }
 }
 
+/// Passes the rows of `step` to the effect tracker, if it is a CREATE TABLE AS that has succeeded and
+/// can have stored random keys.
+pub fn report_created_rows(session: &mut Session, step: &Step<'_>) -> Result<()> {
+    let accesses = &step.prepared.accesses;
+    for table in accesses.created_tables.iter().filter(|_| accesses.has_select) {
+        let callbacks = session.handle.callbacks.clone();
+        let has_drawn_number =
+            callbacks.tracker.borrow().effects.as_ref().is_some_and(|it| it.has_drawn_number());
+        let is_table = |entry: &Vec<String>| entry[0] == "table" && entry[1] == *table;
+        if !has_drawn_number || !read_catalog(session)?.iter().any(is_table) {
+            continue;
+        }
+        let sql = format!("SELECT * FROM main.{}", quote_identifier(table));
+        let (prepared, mut is_first) = (session.prepare_statement(&sql)?, true);
+        prepared.compiled.run(&session.handle, &[], |values| {
+            if let Some(effects) = &mut callbacks.tracker.borrow_mut().effects {
+                effects.add_created_row(table, &prepared.compiled.columns, values, is_first);
+            }
+            is_first = false;
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
 fn read_catalog(session: &Session) -> Result<Catalog> {
     let convert_field = |value| if let Value::Text(text) = value { text } else { String::new() };
     let rows = session.run_unauthorized(|handle| handle.query_rows(CATALOG_QUERY))?;

@@ -11,7 +11,9 @@ use lazypage_core::script::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::{RowEvent, RowImage};
-use crate::random_keys::{RandomKeyTracker, RandomRow, UnclassifiedValues};
+use crate::random_keys::{
+    RandomKeyTracker, RandomRow, StoredValue, UnclassifiedValues, iterate_stored_values,
+};
 use crate::schema::Table;
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
@@ -71,7 +73,7 @@ struct InsertGroup {
 #[derive(Default)]
 struct TableState {
     effects: TableEffects,
-    /// The updates that follow a random number.
+    /// The updates and the rows of CREATE TABLE AS that follow a random number.
     update_count: usize,
     insert_count: usize,
     insert_digests: [u64; 2],
@@ -90,8 +92,8 @@ pub struct EffectTracker {
     statement_hash: u64,
     highest_surplus_rowid: i64,
     random_keys: RandomKeyTracker,
-    /// Set by CREATE TABLE AS, whose rows no hook reports.
-    has_unreported_rows: bool,
+    /// The tables of CREATE TABLE AS, whose rows no hook reports, until [`Self::add_created_row`].
+    unreported_tables: Vec<ShortHash>,
     is_recording: bool,
     lacks_expectations: bool,
     lacks_read_token: bool,
@@ -125,15 +127,21 @@ fn hash_row_key(table: &Table, image: &RowImage<'_>, rowid: i64, seed: u64) -> u
     table.iterate_key(&image.values).fold(seed, |hash, (_, value)| value.compute_hash(hash))
 }
 
-fn hash_assigned_values(event: &RowEvent<'_>, mut hash: u64) -> u64 {
-    for (index, value) in event.new.iter().flat_map(|new| &new.values).enumerate() {
+/// Iterates over the values that `event` assigns, with the indexes of their columns.
+pub fn iterate_assigned_values<'a>(
+    event: &'a RowEvent<'_>,
+) -> impl Iterator<Item = (usize, ValueRef<'a>)> {
+    let values: &[ValueRef<'a>] = event.new.as_ref().map_or(&[], |new| &new.values);
+    values.iter().copied().enumerate().filter(|&(index, value)| {
         // An added column does not change the hash of a row that has no value in it.
-        let is_default = || event.table.columns[index].is_default(*value);
-        if event.is_assigned(index) && (event.old.is_some() || !is_default()) {
-            hash = value.compute_hash(hash.wrapping_add(index as u64));
-        }
-    }
-    hash
+        let is_default = || event.table.columns[index].is_default(value);
+        event.is_assigned(index) && (event.old.is_some() || !is_default())
+    })
+}
+
+fn hash_assigned_values(event: &RowEvent<'_>, seed: u64) -> u64 {
+    iterate_assigned_values(event)
+        .fold(seed, |hash, (index, value)| value.compute_hash(hash.wrapping_add(index as u64)))
 }
 
 impl EffectTracker {
@@ -156,8 +164,8 @@ impl EffectTracker {
     pub fn begin_statement(&mut self, step: &Step<'_>) {
         let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
         self.groups.clear();
-        self.random_keys.begin_statement();
-        self.has_unreported_rows |= accesses.has_select && !accesses.created_tables.is_empty();
+        let filled_tables = accesses.created_tables.iter().filter(|_| accesses.has_select);
+        self.unreported_tables.extend(filled_tables.map(|name| hash_name(name)));
         let target = accesses.target.as_ref().filter(|_| prepared.inserts_values_clause);
         self.values_table = target.map(|(_, name)| hash_name(name));
         self.statement_hash =
@@ -222,7 +230,7 @@ impl EffectTracker {
         });
         if event.old.is_some() {
             let identity = if ordinal.is_some() { key_hash } else { old_key_hash };
-            return self.add_update(event, table_hash, [identity, value_hash]);
+            return self.add_update(event, table_hash, identity);
         }
 
         let (rowid, is_direct) = (new.rowid, event.is_direct);
@@ -250,16 +258,15 @@ impl EffectTracker {
         let hashes = [source_hash.unwrap_or(value_hash), value_hash];
         add_digests(&mut group.digests, hashes);
         group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
-        let has_key = table.key_column_count > 0 || source.unique_columns != 0;
-        let mut random_row = self.random_keys.add_row(table_hash, hashes, is_direct, has_key);
-        if let Some(row) = random_row.as_mut().filter(|_| self.is_recording)
-            && state.insert_count + group.row_count <= MAX_HASHED_ROW_COUNT
-        {
-            let has_chosen_rowid = has_final_rowid && !is_assigned && table.rowid_alias.is_some();
-            let chosen_rowid = has_chosen_rowid.then_some(rowid);
-            let is_fixed = is_of_values_clause && group.row_count == 1;
-            self.random_keys.name_values(row, event, source.unique_columns, chosen_rowid, is_fixed);
-        }
+        let has_chosen_rowid = has_final_rowid && !is_assigned && table.rowid_alias.is_some();
+        let iterate_values = || {
+            iterate_stored_values(event, source.unique_columns, has_chosen_rowid.then_some(rowid))
+        };
+        self.random_keys.add_row(table_hash, hashes, iterate_values());
+        let is_fixed = is_of_values_clause && group.row_count == 1 && source.values_index == 0;
+        let random_row = (state.insert_count + group.row_count <= MAX_HASHED_ROW_COUNT)
+            .then(|| self.random_keys.describe_row(iterate_values(), is_direct, is_fixed))
+            .flatten();
         if state.insert_count + group.row_count > MAX_HASHED_ROW_COUNT
             && is_assigned
             && has_final_rowid
@@ -290,23 +297,58 @@ impl EffectTracker {
         }
     }
 
-    /// `hashes` cover the row's old key, and its new key and assigned values.
-    fn add_update(&mut self, event: &RowEvent<'_>, table: ShortHash, hashes: [u64; 2]) {
-        let row = self.random_keys.add_row(table, hashes, event.is_direct, false);
+    /// `identity` covers the row's old key.
+    fn add_update(&mut self, event: &RowEvent<'_>, table: ShortHash, identity: u64) {
+        let [old_rowid, new_rowid] = [&event.old, &event.new].map(|it| Some(it.as_ref()?.rowid));
+        let chosen_rowid = new_rowid.filter(|_| event.table.has_rowid && old_rowid != new_rowid);
+        let iterate_values = || iterate_stored_values(event, 0, chosen_rowid);
+        self.add_random_row(table, identity, event.is_direct, iterate_values);
+    }
+
+    /// Returns whether the rows of a CREATE TABLE AS can contain random keys.
+    pub fn has_drawn_number(&self) -> bool {
+        self.random_keys.has_drawn_number
+    }
+
+    /// Adds a row that CREATE TABLE AS has stored in the table `name`. Its `values` identify it.
+    pub fn add_created_row(
+        &mut self,
+        name: &str,
+        columns: &[String],
+        values: &[ValueRef<'_>],
+        is_first: bool,
+    ) {
+        let table = hash_name(name);
+        self.unreported_tables.pop_if(|last| is_first && *last == table);
+        let seed = u32::from_le_bytes(table).into();
+        let identity = values.iter().fold(seed, |hash, value| value.compute_hash(hash));
+        let effects = &mut self.tables.entry(table).or_default().effects;
+        effects.change_digest = combine_hashes(effects.change_digest, identity);
+        self.add_random_row(table, identity, true, || {
+            let fields = values.iter().zip(columns).enumerate();
+            fields.map(|(index, (value, column))| StoredValue::new(*value, Some(column), index))
+        });
+    }
+
+    /// Adds a row that belongs to no [`InsertGroup`], unless it precedes all random numbers.
+    fn add_random_row<'a, I: Iterator<Item = StoredValue<'a>>>(
+        &mut self,
+        table: ShortHash,
+        identity: u64,
+        is_direct: bool,
+        iterate_values: impl Fn() -> I,
+    ) {
+        self.random_keys.add_row(table, [identity; 2], iterate_values());
         let state = self.tables.entry(table).or_default();
-        let Some(mut row) = row.filter(|_| state.update_count < MAX_HASHED_ROW_COUNT) else {
-            return;
-        };
-        state.update_count += 1;
-        if self.is_recording {
-            let [old_rowid, new_rowid] =
-                [&event.old, &event.new].map(|it| Some(it.as_ref()?.rowid));
-            let chosen_rowid =
-                new_rowid.filter(|_| event.table.has_rowid && old_rowid != new_rowid);
-            self.random_keys.name_values(&mut row, event, 0, chosen_rowid, false);
+        if state.update_count < MAX_HASHED_ROW_COUNT
+            && let Some(row) = self.random_keys.describe_row(iterate_values(), is_direct, false)
+        {
+            state.update_count += 1;
+            state
+                .effects
+                .insert_hashes
+                .extend(self.random_keys.list_row(table, row, identity, None));
         }
-        let hashes = self.random_keys.list_row(table, row, hashes[0], Some(hashes[1]));
-        state.effects.insert_hashes.extend(hashes);
     }
 
     pub fn end_statement(&mut self, step: &Step<'_>) {
@@ -326,9 +368,9 @@ impl EffectTracker {
                 state.effects.insert_hashes.extend(hashes);
                 if let Some(random_row) = row.random_row {
                     let value_hash = (!is_of_values_clause).then_some(row.value_hash);
-                    let [hash, _] =
+                    let value_hashes =
                         self.random_keys.list_row(table, random_row, identity, value_hash);
-                    state.effects.insert_hashes.push(hash);
+                    state.effects.insert_hashes.extend(value_hashes);
                 }
                 let name = row.rowid_name.filter(|_| self.is_recording);
                 let is_direct = row.is_direct;
@@ -380,8 +422,7 @@ impl EffectTracker {
                 let describe_rows = |name| ShownRow { name, table, is_direct: false, hashes };
                 self.shown_rows.extend(rowids.map(describe_rows));
             }
-            let remaining_hashes = self.random_keys.list_remaining_rows(table);
-            state.effects.insert_hashes.extend(remaining_hashes.into_iter().flatten());
+            state.effects.insert_hashes.extend(self.random_keys.list_remaining_rows(table));
             state.effects.insert_hashes.dedup();
             tables.push(TableEffects { table, ..state.effects });
         }
@@ -396,7 +437,7 @@ impl EffectTracker {
         self.shown_rows.extend(random_names);
         TrackedEffects {
             unclassified_values,
-            effects: (!self.has_unreported_rows).then(|| Box::new(effects)),
+            effects: self.unreported_tables.is_empty().then(|| Box::new(effects)),
             shown_rows: self.shown_rows,
             shown_inserts: self.shown_inserts.into_values().collect(),
             kept_rowids: self.kept_rowids,

@@ -2,22 +2,26 @@
 //!
 //! Random numbers are drawn by position, so a run on other data can give them to other rows. A value
 //! is random if it contains a part of such a number, or if a run with another seed does not store it.
+//! Its name is valid only if the commit has stored the same value in the same row.
 
 use std::collections::{BTreeMap, HashSet};
 
 use lazypage_core::script::random_keys::{
     compute_long_bytes_key, iterate_byte_fragments, iterate_digit_fragments,
+    iterate_final_fragments,
 };
 use lazypage_core::script::{RowName, ShortHash, ShownRow, hash_name};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowEvent;
-use crate::effects::{add_digests, shorten_hash};
+use crate::effects::{add_digests, combine_hashes, iterate_assigned_values, shorten_hash};
 use crate::sqlite::ValueRef;
 use crate::write_set::compute_value_key;
 
 /// Beyond this, no further number is recognized, and every value that is long enough counts as random.
 const MAX_FRAGMENT_COUNT: usize = 1 << 16;
+
+/// The columns of a row that have a hash of their own. Further ones share the last.
+const MAX_HASHED_COLUMN_COUNT: usize = 32;
 
 /// The fragments of the random numbers so far.
 #[derive(Default)]
@@ -69,61 +73,108 @@ fn is_short(value: ValueRef<'_>) -> bool {
 /// The values of a run that only a run with another seed can show to be random.
 #[derive(Debug, Default)]
 pub struct UnclassifiedValues {
-    rows: Vec<ShownRow>,
+    /// Each with the member of `names` that the other run lacks if the value is random.
+    rows: Vec<(ShownRow, RowName)>,
     /// The names of all examined values, also the recognized ones.
     names: HashSet<RowName>,
+    needs_other_run: bool,
 }
 
 impl UnclassifiedValues {
     /// Returns whether another run is unnecessary.
     pub fn is_empty(&self) -> bool {
-        self.rows.iter().all(|row| row.name == RowName::UnlistedRandomKeys)
+        !self.needs_other_run
     }
 
     /// Returns those that `other_run`, which had another seed, has not stored. Without that run, all
     /// count as random.
     pub fn select_random_values(self, other_run: Option<&Self>) -> Vec<ShownRow> {
-        let mut rows = self.rows;
-        rows.retain(|row| other_run.is_none_or(|other| !other.names.contains(&row.name)));
-        let listed = rows.iter().filter(|row| row.name != RowName::UnlistedRandomKeys);
-        let tables: HashSet<_> = listed.map(|row| row.table).collect();
-        rows.retain(|row| tables.contains(&row.table));
-        rows
+        let is_random = |name| other_run.is_none_or(|other| !other.names.contains(&name));
+        self.rows.into_iter().filter_map(|(row, name)| is_random(name).then_some(row)).collect()
     }
+}
+
+/// A value that an insert or update assigns.
+pub struct StoredValue<'a> {
+    value: ValueRef<'a>,
+    /// `None` for the rowid.
+    column: Option<&'a str>,
+    /// Selects the hash of its row that covers it.
+    hash_index: usize,
+    is_changed: bool,
+    is_key: bool,
+    is_reference: bool,
+}
+
+impl<'a> StoredValue<'a> {
+    /// Describes a new `value` in the column at `index`, which has no constraint.
+    pub fn new(value: ValueRef<'a>, column: Option<&'a str>, index: usize) -> Self {
+        let hash_index = index.min(MAX_HASHED_COLUMN_COUNT - 1);
+        Self { value, column, hash_index, is_changed: true, is_key: false, is_reference: false }
+    }
+}
+
+/// Iterates over the values that `event` assigns. `unique_columns` has a bit for each position, and
+/// `chosen_rowid` is a new rowid that the SQL has computed.
+pub fn iterate_stored_values<'a>(
+    event: &'a RowEvent<'_>,
+    unique_columns: u64,
+    chosen_rowid: Option<i64>,
+) -> impl Iterator<Item = StoredValue<'a>> {
+    let values = iterate_assigned_values(event).map(move |(index, value)| {
+        let column = &event.table.columns[index];
+        let is_unique = column.position < 64 && unique_columns >> column.position & 1 == 1;
+        let is_reference = event.table.references.iter().any(|it| it.column == Some(index));
+        StoredValue {
+            is_changed: event.old.as_ref().is_none_or(|old| old.values[index] != value),
+            is_key: event.old.is_none() && (column.is_primary_key || is_unique) && !is_reference,
+            is_reference,
+            ..StoredValue::new(value, Some(&column.name), index)
+        }
+    });
+    let describe_rowid = |rowid| StoredValue::new(ValueRef::Integer(rowid), None, usize::MAX);
+    values.chain(chosen_rowid.map(describe_rowid))
+}
+
+/// A name of a [`StoredValue`].
+struct ValueName {
+    name: RowName,
+    hash_index: usize,
+    /// Unless the value is known to be random: its member of [`UnclassifiedValues::names`].
+    unclassified_name: Option<RowName>,
 }
 
 /// An insert or update that follows a random number of its transaction.
+#[derive(Default)]
 pub struct RandomRow {
-    /// Covers how many numbers its statement has drawn, and how many rows have followed the last.
-    position: u64,
+    /// By [`StoredValue::hash_index`].
+    value_hashes: BTreeMap<usize, u64>,
     is_direct: bool,
-    names: Vec<RowName>,
-    unclassified_names: Vec<RowName>,
+    names: Vec<ValueName>,
 }
 
-impl RandomRow {
-    fn add_position(&self, identity: u64) -> u64 {
-        xxh3_64_with_seed(&identity.to_le_bytes(), self.position)
-    }
+/// The values of one [`StoredValue::hash_index`] in all rows of a table.
+#[derive(Default)]
+struct ColumnState {
+    /// The sums of their hashes with the identity of their row, and with its index.
+    digests: [u64; 2],
+    has_key: bool,
 }
 
 #[derive(Default)]
 struct TableState {
-    row_count: usize,
-    listed_count: usize,
-    /// The sums of both hashes of all rows.
-    digests: [u64; 2],
-    has_key: bool,
-    /// Its statement's number of draws before its last row, and the rows since then.
-    position: [u64; 2],
+    row_count: u64,
+    listed_count: u64,
+    /// The sum of the hashes that cover all values of a row.
+    content_digest: u64,
+    columns: BTreeMap<usize, ColumnState>,
 }
 
 /// The state of one transaction.
 #[derive(Default)]
 pub struct RandomKeyTracker {
-    has_drawn_number: bool,
-    /// Of the running statement.
-    draw_count: u64,
+    pub has_drawn_number: bool,
+    is_recording: bool,
     fragments: RandomFragments,
     tables: BTreeMap<ShortHash, TableState>,
     shown_rows: Vec<ShownRow>,
@@ -131,114 +182,139 @@ pub struct RandomKeyTracker {
 }
 
 impl RandomKeyTracker {
-    pub fn begin_statement(&mut self) {
-        self.draw_count = 0;
-        self.tables.values_mut().for_each(|table| table.position = [0; 2]);
-    }
-
     pub fn add_number(&mut self, number: u64, is_recording: bool) {
-        (self.has_drawn_number, self.draw_count) = (true, self.draw_count + 1);
+        (self.has_drawn_number, self.is_recording) = (true, is_recording);
         if is_recording {
             self.fragments.add_number(number);
         }
     }
 
     /// Counts a row of `table`, unless it precedes all random numbers. `hashes` cover its identity and
-    /// its values.
-    pub fn add_row(
+    /// its content.
+    pub fn add_row<'a>(
         &mut self,
         table: ShortHash,
-        hashes: [u64; 2],
-        is_direct: bool,
-        has_key: bool,
-    ) -> Option<RandomRow> {
-        let state = self.has_drawn_number.then(|| self.tables.entry(table).or_default())?;
-        let row_index = if state.position[0] == self.draw_count { state.position[1] } else { 0 };
-        state.position = [self.draw_count, row_index + 1];
-        // A statement that draws no number can only copy those of earlier ones.
-        let position = if self.draw_count > 0 { self.draw_count << 32 ^ row_index } else { 0 };
-        let row = RandomRow { position, is_direct, names: vec![], unclassified_names: vec![] };
-        add_digests(&mut state.digests, [row.add_position(hashes[0]), hashes[1]]);
+        [identity, mut content_hash]: [u64; 2],
+        values: impl Iterator<Item = StoredValue<'a>>,
+    ) {
+        if !self.has_drawn_number {
+            return;
+        }
+        let state = self.tables.entry(table).or_default();
+        for stored in values {
+            let hash = stored.value.compute_hash(0);
+            let column = state.columns.entry(stored.hash_index).or_default();
+            let hashes = [identity, state.row_count].map(|it| combine_hashes(it, hash));
+            add_digests(&mut column.digests, hashes);
+            column.has_key |= stored.is_key;
+            content_hash = combine_hashes(content_hash, hash);
+        }
+        state.content_digest = state.content_digest.wrapping_add(content_hash);
         state.row_count += 1;
-        state.has_key |= has_key;
+    }
+
+    /// Hashes and names the `values` of a row for [`Self::list_row`], unless it precedes all random
+    /// numbers. No other row of its statement can receive the values of a row that `is_fixed`.
+    pub fn describe_row<'a>(
+        &mut self,
+        values: impl Iterator<Item = StoredValue<'a>>,
+        is_direct: bool,
+        is_fixed: bool,
+    ) -> Option<RandomRow> {
+        let mut row =
+            self.has_drawn_number.then(|| RandomRow { is_direct, ..Default::default() })?;
+        for stored in values {
+            let hash = row.value_hashes.entry(stored.hash_index).or_default();
+            *hash = stored.value.compute_hash(*hash);
+            if self.is_recording && stored.is_changed {
+                self.name_value(&mut row, &stored, is_fixed);
+            }
+        }
         Some(row)
     }
 
-    /// Gives `row` the names of the values that `event` stores. A copy of an earlier value names the
-    /// earlier row. `unique_columns` has a bit for each position, and `chosen_rowid` is a new rowid that
-    /// the SQL has computed. No other run gives the values of a row that `is_fixed` to another.
-    pub fn name_values(
-        &mut self,
-        row: &mut RandomRow,
-        event: &RowEvent<'_>,
-        unique_columns: u64,
-        chosen_rowid: Option<i64>,
-        is_fixed: bool,
-    ) {
-        let (table, Some(new)) = (event.table, &event.new) else { return };
-        let is_changed = |index: &usize| {
-            event.old.as_ref().is_none_or(|old| old.values[*index] != new.values[*index])
+    /// Adds the names of `stored` to `row`. A copy of an earlier value names `row` only for a write
+    /// that reads its column, and never in a foreign key, where it names the parent.
+    fn name_value(&mut self, row: &mut RandomRow, stored: &StoredValue<'_>, is_fixed: bool) {
+        let StoredValue { value, hash_index, is_key, .. } = *stored;
+        let key = match value {
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Some(compute_long_bytes_key(bytes)),
+            _ => compute_value_key(value),
         };
-        let values = (0..new.values.len()).filter(is_changed).map(|index| {
-            let column = &table.columns[index];
-            let is_unique = column.position < 64 && unique_columns >> column.position & 1 == 1;
-            let is_key = event.old.is_none()
-                && (column.is_primary_key || is_unique)
-                && !table.references.iter().any(|it| it.column == Some(index));
-            (new.values[index], Some(&column.name), is_key)
-        });
-        for (value, column, is_key) in
-            values.chain(chosen_rowid.map(|rowid| (ValueRef::Integer(rowid), None, false)))
-        {
-            let key = match value {
-                ValueRef::Text(bytes) | ValueRef::Blob(bytes) => compute_long_bytes_key(bytes),
-                _ => match compute_value_key(value) {
-                    Some(key) => key,
-                    None => continue,
-                },
-            };
-            let (is_random, fragment) = self.fragments.find_fragment(value);
-            let name = match column.filter(|_| !is_key && is_short(value)) {
-                Some(column) => RowName::ShortRandomKey(key, hash_name(column)),
-                None => RowName::RandomKey(key),
-            };
-            let mut names = std::iter::once(name)
-                .chain(fragment.map(RowName::RandomFragment))
-                .filter(|name| self.unclassified.names.insert(*name));
-            match (is_random || (is_key && is_fixed), is_fixed) {
-                (true, _) => row.names.extend(names),
-                (false, false) => row.unclassified_names.extend(names),
-                (false, true) => _ = names.next(),
+        let Some(key) = key else { return };
+        let (is_recognized, fragment) = self.fragments.find_fragment(value);
+        let fragments = match (fragment, value) {
+            (None, ValueRef::Text(text)) => iterate_final_fragments(text).collect(),
+            (None, ValueRef::Integer(integer)) => {
+                iterate_final_fragments(integer.to_string().as_bytes()).collect()
             }
+            _ => Vec::from_iter(fragment),
+        };
+        let column = stored.column.map(hash_name);
+        let column_name = column.map(|column| RowName::ShortRandomKey(key, column));
+        let name = column_name.filter(|_| !is_key && is_short(value));
+        let fragment_names = fragments.into_iter().map(|fragment| {
+            let copy_name = column.map(|column| RowName::CopiedFragment(fragment, column));
+            (RowName::RandomFragment(fragment), copy_name, is_recognized)
+        });
+        let value_names =
+            (name.unwrap_or(RowName::RandomKey(key)), column_name, is_key && is_fixed);
+        for (original_name, copy_name, is_known) in [value_names].into_iter().chain(fragment_names)
+        {
+            let is_original = self.unclassified.names.insert(original_name);
+            let copy_name = copy_name.filter(|_| !stored.is_reference);
+            let Some(name) = is_original.then_some(original_name).or(copy_name) else { continue };
+            let is_random = is_recognized || (is_known && is_original);
+            self.unclassified.needs_other_run |= !is_random && !is_fixed;
+            let unclassified_name = (!is_random).then_some(original_name);
+            row.names.push(ValueName { name, hash_index, unclassified_name });
         }
     }
 
-    /// Lists `row` of `table`, and returns its [`ShownRow::hashes`].
+    /// Lists `row` of `table`, and returns the first of the [`ShownRow::hashes`] of each of its values.
+    /// `content_hash` covers its key and all its values.
     pub fn list_row(
         &mut self,
         table: ShortHash,
         row: RandomRow,
         identity: u64,
-        value_hash: Option<u64>,
-    ) -> [ShortHash; 2] {
-        let identity = row.add_position(identity);
-        let hashes = [identity, value_hash.unwrap_or(identity)].map(shorten_hash);
-        let describe_row = |name| ShownRow { name, table, is_direct: row.is_direct, hashes };
+        content_hash: Option<u64>,
+    ) -> Vec<ShortHash> {
+        let add_identity = |value_hash: &u64| shorten_hash(combine_hashes(identity, *value_hash));
         let state = self.tables.entry(table).or_default();
         state.listed_count += 1;
-        state.has_key |= !row.names.is_empty();
-        self.shown_rows.extend(row.names.iter().copied().map(describe_row));
-        self.unclassified.rows.extend(row.unclassified_names.iter().copied().map(describe_row));
-        hashes
+        for ValueName { name, hash_index, unclassified_name } in row.names {
+            let hash = add_identity(&row.value_hashes[&hash_index]);
+            let hashes = [hash, content_hash.map_or(hash, shorten_hash)];
+            let shown = ShownRow { name, table, is_direct: row.is_direct, hashes };
+            state.columns.entry(hash_index).or_default().has_key |= unclassified_name.is_none();
+            match unclassified_name {
+                Some(name) => self.unclassified.rows.push((shown, name)),
+                None => self.shown_rows.push(shown),
+            }
+        }
+        row.value_hashes.values().map(add_identity).collect()
     }
 
-    /// Returns the hashes that stand for the rows of `table` that are not listed, if it has any.
-    pub fn list_remaining_rows(&mut self, table: ShortHash) -> Option<[ShortHash; 2]> {
-        let state = self.tables.get(&table).filter(|it| it.row_count > it.listed_count)?;
-        let (name, hashes) = (RowName::UnlistedRandomKeys, state.digests.map(shorten_hash));
-        let rows = if state.has_key { &mut self.shown_rows } else { &mut self.unclassified.rows };
-        rows.push(ShownRow { name, table, is_direct: false, hashes });
-        Some(hashes)
+    /// Returns the hashes that stand for the rows of `table` that are not listed.
+    pub fn list_remaining_rows(&mut self, table: ShortHash) -> Vec<ShortHash> {
+        let state = self.tables.get(&table).filter(|it| it.row_count > it.listed_count);
+        let Some(state) = state else { return Vec::new() };
+        for column in state.columns.values() {
+            let hashes = [column.digests[0], state.content_digest].map(shorten_hash);
+            let shown =
+                ShownRow { name: RowName::UnlistedRandomKeys, table, is_direct: false, hashes };
+            // The whole column is compared with the other run as one value.
+            let name = RowName::RandomKey(column.digests[1]);
+            self.unclassified.names.insert(name);
+            self.unclassified.needs_other_run |= !column.has_key;
+            match column.has_key {
+                true => self.shown_rows.push(shown),
+                false => self.unclassified.rows.push((shown, name)),
+            }
+        }
+        let digests = state.columns.values().map(|column| column.digests[0]);
+        digests.chain([state.content_digest]).map(shorten_hash).collect()
     }
 
     /// Returns the names that are known to be random, and the others.

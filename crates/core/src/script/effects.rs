@@ -82,9 +82,11 @@ pub enum RowName {
     UnlistedRandomKeys,
     /// A [fragment](super::random_keys) of a random number in a value, and in most that are made from it.
     RandomFragment(u32),
-    /// Like `RandomKey`, for a value so short that many writes contain it by chance. Only one that
-    /// reads this column names the row.
+    /// Like `RandomKey`, for a value so short that many writes contain it by chance, or a copy of an
+    /// earlier one. Only a write that reads this column names the row.
     ShortRandomKey(u64, ShortHash),
+    /// A `RandomFragment` that an earlier value has too. Only a write that reads this column names the row.
+    CopiedFragment(u32, ShortHash),
 }
 
 /// A row that a run on the device has shown, or all rows of a table past the hashed ones.
@@ -94,11 +96,10 @@ pub struct ShownRow {
     pub table: ShortHash,
     /// Whether the statement itself inserts it, and not a trigger.
     pub is_direct: bool,
-    /// Another run has inserted the same row if it has one of these. The first covers its key, the
-    /// row of the VALUES clause and the triggers that have caused it, and
-    /// the keys of the rows that a SELECT has made it from. The second covers all its values, and stands for
-    /// the first too if those rows have no keys. For a random name, the first also covers which of its
-    /// statement's random numbers the row has received.
+    /// Another run has inserted the same row if it has one of these. The first covers its key, the row of
+    /// the VALUES clause and the triggers that have caused it, and the keys of the rows that a SELECT has
+    /// made it from. The second covers all its values, and stands for the first too if those rows have no
+    /// keys. For a random name, both also cover the named value.
     pub hashes: [ShortHash; 2],
 }
 

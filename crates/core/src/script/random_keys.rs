@@ -23,6 +23,13 @@ pub fn iterate_digit_fragments(text: &[u8]) -> impl Iterator<Item = u32> {
     windows.filter_map(|it| u32::from_str_radix(str::from_utf8(it).ok()?, 16).ok())
 }
 
+/// Iterates over the last fragment of each of the first numbers in `text` that have one.
+pub fn iterate_final_fragments(text: &[u8]) -> impl Iterator<Item = u32> {
+    const MAX_NUMBER_COUNT: usize = 4;
+    let numbers = text[..text.len().min(MAX_EXAMINED_BYTES)].split(|it| !it.is_ascii_hexdigit());
+    numbers.filter_map(|number| iterate_digit_fragments(number).last()).take(MAX_NUMBER_COUNT)
+}
+
 /// Like [`compute_bytes_key`], but it also covers the end of a long value.
 pub fn compute_long_bytes_key(bytes: &[u8]) -> u64 {
     let remainder = bytes.trim_ascii().get(KEY_PREFIX_BYTES..).unwrap_or_default();

@@ -12,7 +12,7 @@ use lazypage_core::version2::Layout;
 use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;
-use crate::catalog::SchemaChange;
+use crate::catalog::{SchemaChange, report_created_rows};
 use crate::changes::{ChangeTracker, TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
@@ -185,6 +185,9 @@ pub fn run_step<'a>(
     effects.tables.splice(..0, digests.into_iter().map(TableDigest::into_expectation));
     if let Some(schema_change) = schema_change.filter(|_| effects.sql_failure.is_none()) {
         effects.tables.extend(schema_change.describe_effects(session, step)?);
+    }
+    if effects.sql_failure.is_none() {
+        report_created_rows(session, step)?;
     }
     let error_code = effects.sql_failure.as_ref().map(|(code, _)| *code);
     if let Some(comparison) = &callbacks.tracker.borrow().version1
