@@ -1,6 +1,6 @@
 # K325: a write from before the first sync is applied twice after a restore
 
-Status: fixed
+Status: partly fixed. See "Limits": nothing on the servers then shows that the write precedes a restore
 
 **Found by** a model tester of the core.
 

@@ -1,7 +1,7 @@
 //! The SQLite file import, with a `-wal` or `-journal` file: a file that opens has readable pages.
 #![no_main]
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../crates/client/src/admin"]
 mod admin {
     pub mod sqlite_file;

@@ -50,7 +50,8 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], [u16; 3], Option<(u16, u8)>)| {
     fs::write(directory.path().join(object_path), file).unwrap();
     fs::write(directory.path().join("membership"), header).unwrap();
     let disk = Disk::open(directory.path()).unwrap();
-    disk.read_membership(&[]).unwrap();
+    let own_entry = StoreAddress { name: "store1".into(), address: "127.0.0.1:1".into() };
+    disk.read_membership(&own_entry, &[]).unwrap();
     let is_verified = disk.verify_object(&info.key).is_ok();
     for range in [ByteRange::Bounded(start.into()..end.into()), ByteRange::Suffix(u64::MAX)] {
         let std::ops::Range { start, end } = range.resolve_range(info.size);

@@ -10,6 +10,7 @@ mod protocol;
 
 use bytes::Bytes;
 use lazypage_fuzz::serialize_value;
+use lazypage_store::StoreAddress;
 use protocol::{Reply, Request, decode_message, encode_message};
 use serde::{Serialize, de::DeserializeOwned};
 
