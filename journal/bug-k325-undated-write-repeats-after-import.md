@@ -19,4 +19,4 @@ one that a slow device clock dates before the restore.
 **Limits.** A plain import into a cluster that does not know the name cannot be told from a first import. A rebuild forgets the names of
 purged volumes. A device clock that was ahead at the queueing, past the restore, and has been corrected since, dates the write too late.
 
-**Test.** `history/undated_write_repeats_after_import`.
+**Test.** `history/undated_write_repeats_after_import`. `known/k325_import_into_another_cluster` shows the first limit.

@@ -1,6 +1,6 @@
 # K335: a trigger's row takes a shown rowid
 
-Status: fixed. No later write reaches the other row. The displaced row of the VALUES clause still commits with another rowid than it was shown with.
+Status: partly fixed. No later write reaches the other row. The displaced row of the VALUES clause still commits with another rowid than it was shown with.
 
 ## Found by
 A model tester of the operator's tools.
@@ -24,3 +24,4 @@ edited so that a trigger's row gets other values, a write that names that row is
 
 ## Tests
 `writes/trigger_row_takes_shown_rowid`, of whose 8 checks 6 failed before, and `shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin`.
+`known/k335_trigger_displaces_shown_rowid` shows what remains.
