@@ -6,7 +6,7 @@ Found by a model tester of the fix of K311. Another device removed the cause of 
 
 **Cause.** An upsert had only the checks of an insert, and a cascade only those of its keys.
 
-**Fix.** An upsert that changes no row also compares the keys that it assigns, and its table if that has a CHECK or RAISE. A statement that may have
+**Fix.** An upsert that changes no row also compares the keys that it assigns, and the colliding rows if their table has a CHECK or RAISE. A statement that may have
 failed in a child's trigger compares every table that the connection has accessed.
 
 **Cost.** A conditional upsert without an effect lists more reads.

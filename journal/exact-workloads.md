@@ -67,3 +67,15 @@ machine's load. A full disk usually still accepts bytes within a file's last blo
 extension, a rolled-back cluster or tiny size limits.
 
 About 1 in 1,000 `sql` seeds failed because rowids can decrease within one `script` write (K289).
+
+## Review of the exemptions
+
+A model reviewer who had not written them found each cause plausible, and each exemption wider than its cause. None has been narrowed yet.
+
+| Exemption | What it should require |
+| --- | --- |
+| A blocked write whose blocker is abandoned | Another blocker was retried or resolved after it became blocked |
+| `is_omitted_insert` | The stored row equals the one that the upsert met |
+| `may_supersede` | The same cell in both writes, and known local changes |
+| `is_merged_row`, `has_kept_theirs` | The row for which theirs was kept |
+| `has_no_remaining_change` | The later write has committed or was dropped by choice, and covers every differing column |

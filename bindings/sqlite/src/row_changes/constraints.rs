@@ -3,7 +3,7 @@
 //! A constraint that a row has met is checked again when the derived script writes that row.
 
 use super::foreign_keys::{ForeignKey, KeyColumns};
-use super::queries::{Target, format_clause, format_inserted_values};
+use super::queries::{Target, format_clause, format_collision_query, format_inserted_values};
 use super::table::quote_name;
 use crate::write_statement::{Verb, WriteStatement};
 
@@ -68,11 +68,21 @@ pub fn list_skipped_row_queries(write: &WriteStatement, target: &Target) -> Vec<
 
 /// Returns the queries of the constraints that can have made the DO UPDATE of `write` fail.
 pub fn list_failed_upsert_queries(write: &WriteStatement, target: &Target) -> Vec<String> {
-    let keys = target.unique_keys.iter().map(|key| Vec::from_iter(key.iter().map(|it| &it.0)));
-    let keys = keys.filter(|names| may_store_key(write, Verb::Update, target, names));
-    let all_columns = String::new();
-    let rows = (target.has_row_check && !write.assignments.is_empty()).then(|| vec![&all_columns]);
-    keys.chain(rows).map(|names| format_scan(&target.table.name, names.into_iter())).collect()
+    let (table, mut queries) = (&target.table, Vec::new());
+    let may_check_row = target.has_row_check && !write.assignments.is_empty();
+    for key in &target.unique_keys {
+        let names = Vec::from_iter(key.iter().map(|(name, _)| name));
+        if may_check_row && may_store_key(write, Verb::Insert, target, &names) {
+            // The key `rowid` repeats that of the rowid's column.
+            let scan =
+                (names != ["rowid"]).then(|| format_scan(&table.name, [String::new()].iter()));
+            queries.extend(format_collision_query(write, table, key, "*").or(scan));
+        }
+        if may_store_key(write, Verb::Update, target, &names) {
+            queries.push(format_scan(&table.name, names.into_iter()));
+        }
+    }
+    queries
 }
 
 /// Returns the queries of the parents and children that can have made `write` fail, and the names of

@@ -105,14 +105,23 @@ pub fn build_collision_query(
     table: &Table,
     key: &[(String, String)],
 ) -> Option<String> {
+    let is_read = |name: &str| {
+        write.read_names.has_column(name) || key.iter().any(|it| it.0.eq_ignore_ascii_case(name))
+    };
+    format_collision_query(write, table, key, &table.format_selection(is_read).0)
+}
+
+/// Like [`build_collision_query`], with the result `columns`.
+pub fn format_collision_query(
+    write: &WriteStatement,
+    table: &Table,
+    key: &[(String, String)],
+    columns: &str,
+) -> Option<String> {
     let values = format_inserted_values(write, table, key.iter().map(|(name, _)| name))?;
     let names = Vec::from_iter(key.iter().map(|(name, _)| quote_name(name)));
     let terms =
         names.iter().zip(key).map(|(name, it)| format!("{name} COLLATE {}", quote_name(&it.1)));
-    let is_read = |name: &str| {
-        write.read_names.has_column(name) || key.iter().any(|it| it.0.eq_ignore_ascii_case(name))
-    };
-    let (columns, _) = table.format_selection(is_read);
     let (terms, table) = (Vec::from_iter(terms).join(", "), quote_name(&table.name));
     let with_clause = write.with_clause;
     Some(format!("{with_clause}SELECT {columns} FROM {table} WHERE ({terms}) IN ({values})"))

@@ -21,6 +21,7 @@ use super::events::{RowKey, StatementRun};
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::queries::{Target, build_collision_query, list_queries};
 use super::table::quote_name;
+use super::triggers::is_fired_by;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
 use crate::words::{Names, has_keyword, has_subquery, list_equalities, split_before, split_words};
@@ -127,7 +128,7 @@ fn is_row_filter(commit: &Commit, sql: &str) -> bool {
         && !split_words(source).iter().any(|(name, _)| commit.schema.has_view(name))
 }
 
-fn may_have_fired_temporary_trigger(commit: &Commit) -> bool {
+pub fn may_have_fired_temporary_trigger(commit: &Commit) -> bool {
     let is_temporary = |name: &str| {
         !commit.schema.trigger_names.iter().any(|it| it == name)
             || commit.temporary_view_names.contains(name)
@@ -355,7 +356,11 @@ impl<'a> Reads<'a> {
                 list_foreign_key_queries(write, target, self.load_foreign_keys()?);
             queries.iter().for_each(|sql| self.add_query(index, text, sql));
             // The trigger of a failed cascade leaves no event.
-            if descendants.iter().any(|name| schema.has_trigger(name)) {
+            let may_fire = |(table, sql): &(String, String)| {
+                descendants.iter().any(|name| name.eq_ignore_ascii_case(table))
+                    && !is_fired_by(sql, "INSERT")
+            };
+            if schema.triggers.iter().any(may_fire) {
                 self.scan_accessed_tables();
             }
         }

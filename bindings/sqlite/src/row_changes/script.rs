@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_client::{Script, Statement};
 use lazypage_core::Result;
 use lazypage_core::script::Setting;
+use lazypage_replica::RowRole;
 
 use super::deltas::RowDeltas;
 use super::diff::Record;
@@ -14,7 +15,7 @@ use super::groups::assign_roles;
 use super::numbers::add_named_integers;
 use super::orphans::WrittenRows;
 use super::position::Position;
-use super::reads::Reads;
+use super::reads::{Reads, may_have_fired_temporary_trigger};
 use super::rowids::{build_counter_guard, find_assigned_rowids};
 use super::table::{ASSIGNED_ROWID_MARK, RowStatements};
 use super::triggers::{
@@ -146,6 +147,9 @@ pub fn build_script(
 
     let (mut statements, mut guards) = (RowStatements::default(), Vec::new());
     let mut leading_queries = Vec::new();
+    if has_roles && (log.has_untraced_read || may_have_fired_temporary_trigger(commit)) {
+        leading_queries.push(Statement::new(RowRole::UNKNOWN_TRIGGERS_SQL));
+    }
     for (((table, changes), deltas), assumed) in tables.iter().zip(&all_deltas).zip(&assumed_events)
     {
         let add_role = |mut statement: Statement, record: &Record| {

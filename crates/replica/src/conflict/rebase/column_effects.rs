@@ -10,7 +10,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    WriteMode,
+    RowRole, WriteMode,
     conflict::{Layer, database::Scratch},
 };
 
@@ -45,12 +45,15 @@ pub(super) struct SchemaEffects {
 
 impl SchemaEffects {
     /// Returns `None` if any column may have effects: `script` was recorded on another schema, or a
-    /// trigger may read columns that it does not name.
+    /// trigger may be temporary, or read columns that it does not name.
     pub fn load(scratch: &mut Scratch, script: &Script) -> Result<Option<Self>> {
         let current = scratch.database.record_write(Script::default(), WriteMode::Checked)?;
         let [cookie, recorded_cookie] =
             [&current, script].map(|it| it.write_set.details.schema_cookie);
-        if cookie.is_none() || cookie != recorded_cookie {
+        if cookie.is_none()
+            || cookie != recorded_cookie
+            || script.statements.iter().any(|it| it.sql == RowRole::UNKNOWN_TRIGGERS_SQL)
+        {
             return Ok(None);
         }
         let mut effects = Self::default();

@@ -33,6 +33,9 @@ pub enum RowRole {
 }
 
 impl RowRole {
+    /// A statement of a script whose effects may come from a trigger outside the schema.
+    pub const UNKNOWN_TRIGGERS_SQL: &str = "SELECT 1 AS has_unknown_triggers";
+
     /// Returns the comment to append to the statement.
     pub fn format_comment(self) -> String {
         match self {
