@@ -21,3 +21,9 @@ The third run of the baseline did not end within 300 s, for an unknown reason.
 Both new builds precede the release by a few commits. The second uploads more, because it pads a warm sync.
 
 The share of writes that conflict is 0.43%, against 0.30% in 0.1.0. The likely cause is that a wake's writes no longer carry a sync.
+
+## What the fixes of 0.3.0 cost
+
+`6058e583` against `bb9feb3`, by the same method, and `hot.toml` at scale 1 for 45 s. [performance.md](../docs/performance.md#cost-of-030) has the table.
+The host withheld 2,181 CPU seconds during the second pair of runs of `6058e583`, 855 during the third of `bb9feb3`, and at most 54 in the others. In that
+second run the hot volume collapsed (K22), and the tool still printed PASSED with 12,190 unresolved writes.
