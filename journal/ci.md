@@ -44,3 +44,9 @@ The example now owns its runtime and joins those threads before it exits, and th
 "a subscription delivers commits and uploads writes, across an outage and a takeover" failed one CI run, and 9 of the first
 31 runs on a loaded machine. All nine were a TypeError in the test: its predicate read the last `change` event before the
 first had arrived. A reply and an event use different channels, and no order is promised. It now waits for both.
+
+## Two tests that failed at a load of 180
+
+- `flushed_pages_are_read_from_object_storage` expected a cache miss. One second after its start, a node pins the layer's metadata, whose block also had the
+  only page. With a pause of 2 s the test failed 3 of 3 times. It now keeps that pause, and has 32 random pages between the two.
+- `new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_successor` counts requests. By reading, a stall of 300 ms hedged one. Its calls are now never hedged.

@@ -11,7 +11,7 @@ use lazypage_cluster::{ClusterOptions, LocalCluster, Role};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 
-use crate::support::{Cli, TestCluster, build_jobs_sql, wait_until};
+use crate::support::{Cli, PAGE_SIZE, TestCluster, build_jobs_sql, wait_until};
 
 /// Opens the cluster that `cli` created, so that its processes are killed when the test ends.
 fn adopt_cluster(cli: &Cli) -> LocalCluster {
@@ -132,10 +132,19 @@ fn flushed_pages_are_read_from_object_storage() {
     let cluster = TestCluster::start_with(|options| options.tuning.disk_cache_bytes = 0);
     let cli = &cluster.cli;
     cli.run_ok("volume create v");
-    cli.commit_pages("v", "--base 0", &[(0, 7)]).expect_success();
+    // Incompressible pages keep page 0 out of the cache block of the layer's metadata.
+    let write_random_page = |index: u32| {
+        let name = format!("random-{index}");
+        fs::write(cli.get_path(&name), rand::random::<[u8; PAGE_SIZE]>()).unwrap();
+        format!(" {index}={name}")
+    };
+    let flags = format!("--base 0{}", String::from_iter((1..=32).map(write_random_page)));
+    cli.commit_pages("v", &flags, &[(0, 7)]).expect_success();
     cli.run_ok("gc v");
     cluster.kill_all().unwrap();
     cluster.start_all().unwrap();
+    // The nodes load the layer's metadata after 1 s.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     cluster.list_names(Role::Store).iter().for_each(|name| cluster.kill_process(name).unwrap());
     // A node reads the files of a store on its machine until it notices that the store has died.
     let directories = cluster.list_names(Role::Store);

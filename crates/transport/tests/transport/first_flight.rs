@@ -265,7 +265,12 @@ async fn new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_succe
             *cluster.handlers[leader_index].behavior.lock() =
                 Behavior::Fail(error!(Unavailable, "no quorum"));
         }
-        run_write(&NativeTransport::with_options(&config, options.clone()).unwrap(), 1, 1).await;
+        // Any other call is hedged after a stall of 300 ms. Without a connection, the order is the same.
+        let call_options = CallOptions { is_bulk: true, ..CallOptions::new(LONG_TIMEOUT) };
+        let transport = NativeTransport::with_options(&config, options.clone()).unwrap();
+        verify_reply(transport.start_call(build_write_envelope(1, 1), call_options), 1)
+            .await
+            .unwrap();
     }
     assert_eq!(count_requests(&cluster), expected_counts);
     let error =
