@@ -9,3 +9,5 @@ Found by a model tester of the fix of K351, in the recovery of an offline COMMIT
 **Fix.** Only the colliding rows are compared, and an INSERT trigger does not count.
 
 **Test.** `extension/skipped_upsert_conflicts_with_other_rows`.
+
+**Cost.** Unrelated rows are still listed if the upsert follows a write of its table, or if its key is a default, generated or an inexact parameter.

@@ -49,4 +49,5 @@ first had arrived. A reply and an event use different channels, and no order is 
 
 - `flushed_pages_are_read_from_object_storage` expected a cache miss. One second after its start, a node pins the layer's metadata, whose block also had the
   only page. With a pause of 2 s the test failed 3 of 3 times. It now keeps that pause, and has 32 random pages between the two.
-- `new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_successor` counts requests. By reading, a stall of 300 ms hedged one. Its calls are now never hedged.
+- `new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_successor` counts requests. By reading, a stall of 300 ms hedged one. It now
+  compares the counts after each of 40 calls, except after an interactive one that took that long. Half are bulk calls, which are never hedged.

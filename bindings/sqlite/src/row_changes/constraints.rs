@@ -69,13 +69,14 @@ pub fn list_skipped_row_queries(write: &WriteStatement, target: &Target) -> Vec<
 /// Returns the queries of the constraints that can have made the DO UPDATE of `write` fail.
 pub fn list_failed_upsert_queries(write: &WriteStatement, target: &Target) -> Vec<String> {
     let (table, mut queries) = (&target.table, Vec::new());
+    let has_alias = table.rowid_name.is_none() && table.get_rowid_name().is_some();
     let may_check_row = target.has_row_check && !write.assignments.is_empty();
     for key in &target.unique_keys {
         let names = Vec::from_iter(key.iter().map(|(name, _)| name));
         if may_check_row && may_store_key(write, Verb::Insert, target, &names) {
             // The key `rowid` repeats that of the rowid's column.
-            let scan =
-                (names != ["rowid"]).then(|| format_scan(&table.name, [String::new()].iter()));
+            let scan = (names != ["rowid"] || !has_alias)
+                .then(|| format_scan(&table.name, [String::new()].iter()));
             queries.extend(format_collision_query(write, table, key, "*").or(scan));
         }
         if may_store_key(write, Verb::Update, target, &names) {

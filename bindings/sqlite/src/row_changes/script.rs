@@ -138,6 +138,7 @@ pub fn build_script(
     let mut all_events = events.0.values().flat_map(BTreeMap::values);
     let has_replaced_row = all_deltas.iter().any(|it| it.has_replaced_row);
     let has_dependent_rows = has_trigger
+        || may_have_fired_temporary_trigger(commit)
         || (all_events.clone().count() > 1 && all_events.any(|it| it.is_indirect))
         || has_replaced_row
         || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));

@@ -257,22 +257,28 @@ async fn new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_succe
         ..Default::default()
     };
     let leader_index = find_shard_id("volume", 6) as usize % 3;
-    let mut expected_counts = [0; 3];
-    expected_counts[leader_index] = 20;
-    expected_counts[(leader_index + 2) % 3] = 10;
-    for index in 0..20 {
-        if index == 10 {
+    for index in 0..40 {
+        if index == 20 {
             *cluster.handlers[leader_index].behavior.lock() =
                 Behavior::Fail(error!(Unavailable, "no quorum"));
         }
-        // Any other call is hedged after a stall of 300 ms. Without a connection, the order is the same.
-        let call_options = CallOptions { is_bulk: true, ..CallOptions::new(LONG_TIMEOUT) };
+        let mut expected_counts = count_requests(&cluster);
+        expected_counts[leader_index] += 1;
+        expected_counts[(leader_index + 2) % 3] += usize::from(index >= 20);
+        let call_options =
+            CallOptions { is_bulk: index % 2 == 1, ..CallOptions::new(LONG_TIMEOUT) };
         let transport = NativeTransport::with_options(&config, options.clone()).unwrap();
-        verify_reply(transport.start_call(build_write_envelope(1, 1), call_options), 1)
+        let start_time = std::time::Instant::now();
+        verify_reply(transport.start_call(build_write_envelope(1, 1), call_options.clone()), 1)
             .await
             .unwrap();
+        if call_options.is_bulk || start_time.elapsed() < Duration::from_millis(300) {
+            assert_eq!(count_requests(&cluster), expected_counts);
+        } else {
+            // An interactive call is hedged after such a stall, and that request may arrive late.
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
     }
-    assert_eq!(count_requests(&cluster), expected_counts);
     let error =
         NativeTransport::new(&ClientConfig { hints: "<html>".into(), ..config }).err().unwrap();
     assert!(error.message.contains("`hints` is invalid"), "{error}");
