@@ -1,11 +1,15 @@
 # K362: a cluster is not ready within 60 s after a store's disk is replaced
 
-Status: open. No attempt was made
+Status: fixed
 
-Found by the promise check at `496add45`: seed 32 on three nodes after a wipe, and seed 52 on five after a rollback. Both failed in the same minute, on a machine
-with a load above 100. Commits continued. The runs ended without a final export, so their histories were not checked.
+Found by the promise check at `496add45`: seed 32 on three nodes after a wipe, and seed 52 on five after a rollback, on a machine
+with a load above 100. The refilled store had all but three of about 600 objects. Six of the ten other refills of that check took 49 to 60 s.
 
-**Likely cause.** The refilled store stayed unready. It had all but three of about 600 objects, while each other store reported 474 to 808 as unconfirmed.
-Whether a repair pass was only slow, or cannot end while writes continue, is not known.
+**Cause.** The repair round that a store's start triggers skips objects that are newer than `repair_interval`, and so the last puts of the
+downtime. The next round came after a pause of 20 times the first one's duration, at most 45 s. A failed copy waited as long.
 
-**Test.** None is deterministic.
+**Fix.** A store that still lacks objects asks the others for a further round: after `repair_interval`, and then at doubling intervals.
+
+**Cost.** A few more rounds during a refill. Each request withdraws the counts of unconfirmed objects until its round has ended.
+
+**Test.** `refill_does_not_wait_for_the_pause_after_a_long_repair_round`. With the fix, the three refills of seed 32 took 6 to 14 s.

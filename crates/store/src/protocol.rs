@@ -131,7 +131,8 @@ pub struct StoreStatus {
     /// `None` until a round has finished that began after the last change of the membership, or
     /// of a store's reachability or `repair_epoch`.
     pub unconfirmed_object_count: Option<u64>,
-    /// Changes when the store restarts or loses a copy, which starts a repair round on the others.
+    /// Changes when the store restarts, loses a copy or still lacks copies after its start. That starts
+    /// a repair round on the others.
     pub repair_epoch: u64,
     /// Why it cannot store objects, for example on a full disk.
     pub write_fault: Option<String>,

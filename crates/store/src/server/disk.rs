@@ -287,6 +287,11 @@ impl Disk {
         }
     }
 
+    /// Changes the repair epoch, which starts a repair round on the other stores.
+    pub fn request_repair_round(&self) {
+        self.index.lock().status.repair_epoch += 1;
+    }
+
     /// Compares the local copy with `info`, by the index alone.
     pub fn get_copy_state(&self, info: &ObjectInfo) -> CopyState {
         let index = self.index.lock();

@@ -80,7 +80,14 @@ impl Store {
             after.clone_from(&last.key);
             objects.extend(self.select_missing_objects(page));
         }
+        let (mut request_time, mut request_delay) = (Instant::now(), self.tuning.repair_interval);
         while let Some(first) = objects.first() {
+            // A repair round skips new objects and does not repeat a failed copy, and a long pause
+            // follows it.
+            if request_time.elapsed() >= request_delay {
+                self.disk.request_repair_round();
+                (request_time, request_delay) = (Instant::now(), request_delay.saturating_mul(2));
+            }
             let (object_count, first_key) = (objects.len(), first.key.clone());
             let state = RefillState::Incomplete { object_count, first_key };
             self.refill_states.lock().insert(source.name.clone(), state);

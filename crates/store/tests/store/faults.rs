@@ -105,6 +105,37 @@ async fn stores_that_are_wiped_in_turn_are_refilled() {
     cluster.wait_for_three_copies(50).await;
 }
 
+/// K362: the round after a store's start skips the objects that are newer than `repair_interval`.
+#[tokio::test(flavor = "multi_thread")]
+async fn refill_does_not_wait_for_the_pause_after_a_long_repair_round() {
+    let repair_interval = std::time::Duration::from_secs(4);
+    let mut cluster = TestCluster::start(3).await;
+    cluster.stores[2].stop().await;
+    for store in &mut cluster.stores[..2] {
+        store.stop().await;
+        store.config.tuning.repair_interval = repair_interval;
+        // A round with a copy takes 7 s, so its pause exceeds the timeout of `wait_until`.
+        store.config.tuning.repair_bytes_per_second = 150_000.try_into().unwrap();
+        store.start().await;
+    }
+    wait_until(async || {
+        let content = build_content(0, 10_000).into();
+        cluster.client.put(&build_path(0), content).await.is_ok()
+    })
+    .await;
+    wait_until(async || {
+        let reports = cluster.client.list_stores().await.unwrap_or_default();
+        let statuses = reports.iter().flat_map(|report| &report.status);
+        statuses.filter(|status| status.unconfirmed_object_count == Some(1)).count() == 2
+    })
+    .await;
+    // A round has just ended. These objects are too new for the next one.
+    tokio::time::sleep(repair_interval / 2).await;
+    put_objects(&cluster.client, 1..5).await;
+    cluster.stores[2].start().await;
+    cluster.wait_for_three_copies(5).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn corrupt_copies_are_never_returned_and_are_replaced() {
     let mut cluster = TestCluster::start(3).await;
