@@ -124,7 +124,7 @@ export interface RowConflict extends RowKey {
   columns: { name: string; base: Value; mine: Value; theirs: Value }[];
 }
 
-/** An object gives values by column name. */
+/** An object gives values by column name. A column that it omits keeps this device's value. */
 export type Resolution = "mine" | "theirs" | Readonly<Record<string, Value>>;
 
 /** A queued write that another device's commit has overtaken. */

@@ -4,6 +4,8 @@ import { receiveBytes, receiveEnd } from "../wasm/lazypage.js";
 
 /** `fetch` reports no progress of an upload, so the first timeout allows for this uplink. */
 const MIN_UPLOAD_BYTES_PER_MS = 8;
+/** A browser has this many connections to an HTTP/1.1 server, and a further request waits for one. */
+const MAX_CONNECTION_COUNT = 6;
 
 /** By request id. */
 const controllers = new Map();
@@ -16,7 +18,10 @@ export function setRequestListener(listener) {
   onRequestEvent = listener;
 }
 
-/** Posts `body`, and fails with "timeout" after `timeoutMs` without a byte of the reply. */
+/**
+ * Posts `body`, and reports "timeout" after `timeoutMs` without a byte of the reply. If the reply has
+ * not begun and a connection is free, the request then stays open for twice that time.
+ */
 export function startRequest(id, url, body, timeoutMs) {
   const controller = new AbortController();
   controllers.set(id, controller);
@@ -30,12 +35,18 @@ export function abortRequest(id) {
 
 async function runRequest(id, url, body, timeoutMs, controller) {
   let timer, cause;
-  const restartTimer = (delayMs) => {
+  const restartTimer = (delayMs, onTimeout = () => controller.abort("timeout")) => {
     clearTimeout(timer);
-    timer = setTimeout(() => controller.abort("timeout"), delayMs);
+    timer = setTimeout(onTimeout, delayMs);
+  };
+  const reportOverdueReply = () => {
+    if (controllers.size >= MAX_CONNECTION_COUNT) return controller.abort("timeout");
+    restartTimer(2 * timeoutMs);
+    receiveEnd(id, "timeout");
+    onRequestEvent();
   };
   uploadBytes += body.length;
-  restartTimer(timeoutMs + uploadBytes / MIN_UPLOAD_BYTES_PER_MS);
+  restartTimer(timeoutMs + uploadBytes / MIN_UPLOAD_BYTES_PER_MS, reportOverdueReply);
   try {
     // Without a Content-Type, the request needs no CORS preflight.
     const request = fetch(url, { method: "POST", body, signal: controller.signal });

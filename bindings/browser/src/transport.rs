@@ -1,7 +1,7 @@
 //! HTTPS through `fetch`, in `js/requests.js`.
 //!
 //! A call tries each endpoint once, starting with the one that answered last, until it has
-//! received a frame.
+//! received a frame. An attempt that exceeds its share of the timeout can still supply the reply.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -98,6 +98,29 @@ impl Attempt {
         let deadline = get_monotonic_time() + timeout;
         Self { id, endpoint_index, events, decoder: FrameDecoder::default(), deadline }
     }
+
+    /// Returns its next frame other than `Route` and `KeepAlive`. Each error is `Unavailable`.
+    fn poll_frame(&mut self, urls: &[String], context: &mut Context) -> Poll<Result<Frame>> {
+        let url = &urls[self.endpoint_index];
+        loop {
+            // Bytes that are no frame come from something other than a node, such as a proxy.
+            let frame = self.decoder.take_frame();
+            match frame.map_err(|cause| describe_failure(url, &cause.to_string()))? {
+                Some(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => {
+                    return Poll::Ready(Err(error));
+                }
+                Some(Frame::Route { .. } | Frame::KeepAlive) => {}
+                Some(frame) => return Poll::Ready(Ok(frame)),
+                None => match ready!(self.events.poll_next_unpin(context)) {
+                    Some(Ok(bytes)) => self.decoder.push_bytes(&bytes),
+                    cause => {
+                        let cause = cause.and_then(Result::err).unwrap_or_default();
+                        return Poll::Ready(Err(describe_failure(url, &cause)));
+                    }
+                },
+            }
+        }
+    }
 }
 
 impl Drop for Attempt {
@@ -117,33 +140,37 @@ struct Call {
     not_found_count: usize,
     /// Absent after the end of the reply.
     attempt: Option<Attempt>,
+    /// The earlier attempts that have timed out, until any attempt has a frame.
+    overdue_attempts: Vec<Attempt>,
+    timeout_count: u32,
 }
 
 impl Call {
+    /// Makes the first overdue attempt that has a frame the current one, and returns that frame.
+    fn take_overdue_frame(&mut self, context: &mut Context) -> Option<Frame> {
+        for mut attempt in std::mem::take(&mut self.overdue_attempts) {
+            match attempt.poll_frame(&self.urls, context) {
+                Poll::Pending => self.overdue_attempts.push(attempt),
+                Poll::Ready(Err(_)) => {}
+                Poll::Ready(Ok(frame)) => {
+                    self.attempt = Some(attempt);
+                    return Some(frame);
+                }
+            }
+        }
+        None
+    }
+
     /// Returns the next frame of the current attempt, or `None` at the end of the reply.
     fn poll_attempt(&mut self, context: &mut Context) -> Poll<Result<Option<Frame>>> {
-        let Some(attempt) = &mut self.attempt else { return Poll::Ready(Ok(None)) };
-        let url = &self.urls[attempt.endpoint_index];
         loop {
-            // Bytes that are no frame come from something other than a node, such as a proxy.
-            let frame = attempt.decoder.take_frame();
-            let frame = match frame.map_err(|cause| describe_failure(url, &cause.to_string()))? {
-                Some(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => {
-                    return Poll::Ready(Err(error));
-                }
-                Some(Frame::Route { .. } | Frame::KeepAlive) => continue,
+            let overdue_frame = self.take_overdue_frame(context);
+            let Some(attempt) = &mut self.attempt else { return Poll::Ready(Ok(None)) };
+            let frame = match overdue_frame {
                 Some(frame) => frame,
-                None => match ready!(attempt.events.poll_next_unpin(context)) {
-                    Some(Ok(bytes)) => {
-                        attempt.decoder.push_bytes(&bytes);
-                        continue;
-                    }
-                    cause => {
-                        let cause = cause.and_then(Result::err).unwrap_or_default();
-                        return Poll::Ready(Err(describe_failure(url, &cause)));
-                    }
-                },
+                None => ready!(attempt.poll_frame(&self.urls, context))?,
             };
+            self.overdue_attempts.clear();
             attempt.deadline = Duration::MAX;
             let mut state = STATE.lock();
             (state.preferred_index, state.connection_error) = (attempt.endpoint_index, None);
@@ -156,8 +183,9 @@ impl Call {
         }
     }
 
-    /// Ends the current attempt, and makes the next call avoid its endpoint if it has failed.
-    fn end_attempt(&mut self, has_failed: bool) -> Option<usize> {
+    /// Ends the current attempt, and makes the next call avoid its endpoint if it has failed. Returns
+    /// it with the index of the next endpoint.
+    fn end_attempt(&mut self, has_failed: bool) -> Option<(Attempt, usize)> {
         let attempt = self.attempt.take()?;
         let next_index = (attempt.endpoint_index + 1) % self.urls.len();
         let preferred_index = &mut STATE.lock().preferred_index;
@@ -167,7 +195,7 @@ impl Call {
         {
             *preferred_index = next_index;
         }
-        Some(next_index)
+        Some((attempt, next_index))
     }
 }
 
@@ -194,8 +222,13 @@ impl Stream for Call {
             };
             let is_timeout = error.message.ends_with(": timeout");
             call.remaining_attempt_count -= 1;
+            call.timeout_count += u32::from(is_timeout);
+            // With few endpoints, the overdue attempts still get the call's whole timeout.
+            if is_timeout && call.timeout_count < ATTEMPTS_PER_TIMEOUT {
+                call.remaining_attempt_count = call.remaining_attempt_count.max(1);
+            }
             call.not_found_count += usize::from(error.message.ends_with(": HTTP status 404"));
-            if call.not_found_count == call.urls.len() {
+            if call.not_found_count == call.urls.len() && call.timeout_count == 0 {
                 let urls = call.urls.join(", ");
                 error = error!(UnsupportedVersion, "none of {urls} serves this protocol version");
             }
@@ -203,11 +236,15 @@ impl Stream for Call {
                 STATE.lock().connection_error = Some(error.clone());
             }
             match (call.end_attempt(true), &call.body) {
-                (Some(index), Some(body)) if call.remaining_attempt_count > 0 => {
+                (Some((attempt, index)), Some(body)) if call.remaining_attempt_count > 0 => {
+                    call.overdue_attempts.extend(is_timeout.then_some(attempt));
                     call.attempt =
                         Some(Attempt::start(&call.urls, index, body, call.attempt_timeout));
                 }
-                _ => return Poll::Ready(Some(Err(error))),
+                _ => {
+                    call.overdue_attempts.clear();
+                    return Poll::Ready(Some(Err(error)));
+                }
             }
         }
     }
@@ -245,10 +282,17 @@ impl Transport for FetchTransport {
         let (urls, endpoint_index) = (self.urls.clone(), STATE.lock().preferred_index);
         let attempt_timeout = options.timeout / ATTEMPTS_PER_TIMEOUT;
         let attempt = Some(Attempt::start(&urls, endpoint_index, &body, attempt_timeout));
-        let remaining_attempt_count = urls.len();
-        let (body, not_found_count) = (Some(body), 0);
-        Call { urls, body, attempt_timeout, remaining_attempt_count, not_found_count, attempt }
-            .boxed()
+        Call {
+            remaining_attempt_count: urls.len(),
+            urls,
+            body: Some(body),
+            attempt_timeout,
+            not_found_count: 0,
+            attempt,
+            overdue_attempts: Vec::new(),
+            timeout_count: 0,
+        }
+        .boxed()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
