@@ -1,6 +1,6 @@
 # K12: resolving an offline COMMIT attaches a 1:1 row to another device's row
 
-Status: partly fixed. A read through a blob handle between two steps of an open cursor is not checked.
+Status: fixed, except in a SQLite built with SQLITE_OMIT_PROGRESS_CALLBACK. By its source, `sqlite3_blob_open` of a cached page then runs no callback, so no fix that tells a handle from a cursor's step was found.
 
 ## Found by
 Known from the development of 0.2.0, and reproduced by a model tester of the known issues.
@@ -57,5 +57,13 @@ Pragmas of the header and the schema, and SQLite's own tables, are compared like
 
 A blob write after BEGIN counts as such a read too. The first version also counted the schema load after BEGIN IMMEDIATE.
 
-The accesses of a stepped cursor hide those of a handle: `known/k12_blob_read_beside_cursor`. A progress handler every six
-instructions should see the handle, but would slow every query, and was not tried.
+The accesses of a stepped cursor hide those of a handle: `known/k12_blob_read_beside_cursor`.
+
+## Fourth fix: a handle beside a cursor
+`sqlite3_blob_open` runs six or seven instructions, so a progress handler with the interval six sees it. It ignores the handles that FTS and R\*Tree open
+within a step. If the application has replaced that handler, which a query at the COMMIT shows, any cursor counts as such a read.
+
+The handler runs in every query; its effect on speed was not measured. By SQLite's source, a later version than 3.40 keeps a statement's
+previous row during a step, so a handle that FTS5 opens after the first row counts too. better-sqlite3 omits the callback, and has no blob handles.
+
+The tests are `known/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`.

@@ -1,6 +1,6 @@
 # K223: `sqlite3_serialize` returns zeros for missing pages
 
-Status: partly fixed. In an older SQLite, a page of a volume above the cache's size can be evicted after the check and fail later.
+Status: fixed
 
 ## Found by
 A model tester of the clients.
@@ -14,10 +14,6 @@ An offline copy passed `integrity_check`, and had another blob.
 ## Fix
 It locks the database with one fixed statement. When that statement takes the lock, the extension first reads every
 page, and fails the lock if it cannot.
-
-## What remains
-A page of a volume above
-the cache's size can also be evicted and fail later.
 
 ## Cost
 Each page is read twice.
@@ -36,3 +32,9 @@ before 3.55, that pragma now reads every page, and fails if it cannot. The case 
 
 The file control does not show who compiles the pragma. So on such a connection, the application's own `PRAGMA page_count`
 within a transaction also downloads the volume, or fails offline. `pragma_page_count()` does not.
+
+## Fourth fix
+The cache could evict a page after the check. With a volume of 300 MB and a replica that went offline then, the copy lacked 35 MB of its values.
+Before SQLite 3.55, the extension now keeps the checked pages until the transaction ends, and that copy is complete. Above 16 MiB they take a temporary file.
+
+`known/k223_page_is_lost_after_check` zeroes the cache file instead, which needs no large volume. Its three checks failed before.

@@ -7,6 +7,7 @@ use lazypage_vfs::SqliteFunctions;
 pub type EntryPoint =
     unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
 pub type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
+pub type ProgressHandler = unsafe extern "C" fn(*mut c_void) -> c_int;
 pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
 pub type TraceCallback =
     unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
@@ -43,6 +44,7 @@ declare_host! {
         *mut c_void, *const c_char, c_int, c_int, *const c_void, ScalarFunction,
         *const c_void, *const c_void
     ) -> c_int;
+    data_count @ 48: unsafe extern "C" fn(*mut c_void) -> c_int;
     db_config @ 163: unsafe extern "C" fn(*mut c_void, c_int, ...) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
     db_handle @ 49: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
@@ -65,6 +67,7 @@ declare_host! {
         *mut c_void, *const c_char, c_int, *mut *mut c_void, *mut *const c_char
     ) -> c_int;
     profile @ 74: Option<unsafe extern "C" fn(*mut c_void, ProfileCallback, *mut c_void) -> *mut c_void>;
+    progress_handler @ 75: Option<unsafe extern "C" fn(*mut c_void, c_int, ProgressHandler, *mut c_void)>;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);

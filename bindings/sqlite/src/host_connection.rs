@@ -14,6 +14,7 @@ const SQLITE_ROW: c_int = 100;
 const SQLITE_TXN_NONE: c_int = 0;
 const SQLITE_TXN_WRITE: c_int = 2;
 const SQLITE_STMTSTATUS_VM_STEP: c_int = 4;
+const SQLITE_STMTSTATUS_RUN: c_int = 6;
 const SQLITE_DBSTATUS_CACHE_HIT: c_int = 7;
 const SQLITE_DBSTATUS_CACHE_MISS: c_int = 8;
 const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
@@ -100,6 +101,11 @@ impl RunningStatement {
         unsafe { (HOST.wait().column_count)(self.0) > 0 }
     }
 
+    pub fn has_row(self) -> bool {
+        // SAFETY: the statement is valid.
+        unsafe { (HOST.wait().data_count)(self.0) > 0 }
+    }
+
     pub fn is_read_only(self) -> bool {
         // SAFETY: the statement is valid.
         unsafe { (HOST.wait().stmt_readonly)(self.0) != 0 }
@@ -109,6 +115,13 @@ impl RunningStatement {
     pub fn is_running(self) -> bool {
         // SAFETY: the statement is valid.
         unsafe { (HOST.wait().stmt_busy)(self.0) != 0 }
+    }
+
+    /// Returns whether its first step has begun and not returned.
+    pub fn is_in_first_step(self) -> bool {
+        // SAFETY: the statement is valid.
+        let run_count = unsafe { (HOST.wait().stmt_status)(self.0, SQLITE_STMTSTATUS_RUN, 0) };
+        run_count > 0 && self.get_step_count() == 0
     }
 
     pub fn get_address(self) -> usize {
@@ -211,6 +224,13 @@ impl HostConnection {
         std::iter::successors(find_next(&std::ptr::null_mut()), find_next)
             .map(RunningStatement)
             .filter(|statement| statement.is_running())
+    }
+
+    /// Returns the statement that was prepared last, which need not be running.
+    pub fn find_newest_statement(self) -> Option<RunningStatement> {
+        // SAFETY: this thread is inside a call on the connection.
+        let statement = unsafe { (HOST.wait().next_stmt)(self.0, std::ptr::null_mut()) };
+        (!statement.is_null()).then_some(RunningStatement(statement))
     }
 
     /// Returns a running statement that writes.

@@ -3,6 +3,7 @@
 //! It opens `file:VOLUME?vfs=lazypage&replica=DIRECTORY`. `docs/sqlite-extension.md` is the manual.
 
 mod attachments;
+mod blob_handles;
 mod bound_sql;
 mod connection;
 mod functions;
@@ -17,6 +18,7 @@ mod source;
 mod trace;
 mod unreported;
 mod untraced_reads;
+mod untraced_triggers;
 mod update_hook;
 mod words;
 mod write_lock;
@@ -69,6 +71,7 @@ unsafe extern "C" fn initialize_new_connection(
     // SAFETY: SQLite passes the arguments of an extension's entry point.
     unsafe {
         trace::install_trace(db);
+        blob_handles::install_progress_handler(db);
         functions::initialize_connection(db, error_message, routines)
     }
 }

@@ -13,9 +13,11 @@ use std::sync::Arc;
 use lazypage_core::script::RowChangeKind;
 use lazypage_core::script::tokens::tokenize;
 
+use crate::blob_handles::is_progress_handler_replaced;
 use crate::bound_sql::{BoundSql, normalize_sql};
 use crate::host_connection::{HostConnection, RunningStatement};
 use crate::untraced_reads::UntracedReadDetector;
+use crate::untraced_triggers::UntracedTriggerDetector;
 use crate::words::{has_keyword, split_words};
 
 const SQLITE_DELETE: c_int = 9;
@@ -77,7 +79,8 @@ pub struct RowLog {
     expected_total_changes: Option<i64>,
     /// Whether the trace has reported the statement that commits, and so all earlier ones.
     is_commit_traced: bool,
-    untraced_reads: UntracedReadDetector,
+    pub untraced_reads: UntracedReadDetector,
+    untraced_triggers: UntracedTriggerDetector,
     script_queries: BTreeSet<Arc<str>>,
     trigger_names: BTreeSet<Arc<str>>,
 }
@@ -92,6 +95,8 @@ pub struct TransactionLog {
     pub script_queries: BTreeSet<Arc<str>>,
     /// The triggers whose start the trace has reported.
     pub trigger_names: BTreeSet<Arc<str>>,
+    /// Whether a temporary trigger that is not in `trigger_names` may have changed a row.
+    pub may_have_untraced_trigger: bool,
     /// The changes without an event. It lacks the rows that a statement outside BEGIN changed itself.
     pub unobserved_count: usize,
 }
@@ -101,6 +106,10 @@ impl RowLog {
     pub fn begin_write(&mut self, connection: HostConnection) {
         self.expected_total_changes = Some(connection.get_counters().total_changes);
         self.is_commit_traced = false;
+        let has_running_write =
+            connection.iterate_running_statements().any(|it| self.is_current_write(it));
+        self.untraced_triggers =
+            UntracedTriggerDetector::new(connection.get_counters(), has_running_write);
     }
 
     fn count_unobserved_changes(&self, connection: HostConnection) -> i64 {
@@ -179,6 +188,7 @@ impl RowLog {
             is_running: true,
             is_resetting: false,
         });
+        self.untraced_triggers.handle_next_statement(connection.get_counters());
         let counters = is_traced.then(|| connection.get_counters());
         self.add_statement(
             BoundSql { counters, ..write.read_bound_sql(MAX_PARAMETER_BYTES) },
@@ -346,7 +356,7 @@ impl RowLog {
         self.expected_total_changes.iter_mut().for_each(|count| *count += 1);
     }
 
-    /// Call it at the commit.
+    /// Call it at the commit, without the lock of any [`RowLog`], because it may run a query.
     pub fn finish_transaction(mut self, connection: HostConnection) -> TransactionLog {
         let unobserved_count = self.count_unobserved_changes(connection);
         // COMMIT fails while a write is running, so that is outside BEGIN. SQLite counts its rows later.
@@ -357,9 +367,19 @@ impl RowLog {
         }
         // Only the trace shows whether a temporary trigger has run. The second database is `temp`.
         let is_untraced = self.current_write.as_ref().is_some_and(|it| it.step_count.is_some());
-        self.untraced_reads.has_read |=
-            is_untraced && connection.list_schemas().get(1).is_some_and(|it| it.name_address != 0);
+        let lacks_trace =
+            is_untraced || self.is_full() || !(is_autocommit || self.is_commit_traced);
+        let may_hide_trigger =
+            lacks_trace && connection.list_schemas().get(1).is_some_and(|it| it.name_address != 0);
+        match is_autocommit {
+            true => self.untraced_triggers.handle_running_write(connection.get_counters()),
+            false => self.untraced_triggers.handle_next_statement(connection.get_counters()),
+        }
+        self.untraced_reads.has_read |= may_hide_trigger
+            || (self.untraced_reads.has_cursor && is_progress_handler_replaced(connection));
         TransactionLog {
+            may_have_untraced_trigger: may_hide_trigger
+                && self.untraced_triggers.has_unexplained_change,
             trigger_names: std::mem::take(&mut self.trigger_names),
             is_complete: !self.is_full() && (is_autocommit || self.is_commit_traced),
             has_untraced_read: self.untraced_reads.has_read,

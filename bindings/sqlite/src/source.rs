@@ -19,6 +19,7 @@ use lazypage_vfs::{
 
 use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
+use crate::missing_trace::{ignores_serialization_errors, may_start_serialization};
 use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, Commit, Overrides, TransactionPages};
 use crate::row_log::RowLog;
@@ -42,6 +43,8 @@ struct ReplicaSource {
     is_main_database: bool,
     /// A commit that `reader` does not include.
     committed_pages: Option<DirtyPages>,
+    /// The pages of `reader` that were read for `sqlite3_serialize`. The replica may evict them.
+    retained_pages: Option<DirtyPages>,
     /// The version that `read_pages` belongs to.
     cached_version: ContentVersion,
     /// Includes every page that SQLite may have in its cache.
@@ -66,6 +69,7 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
         is_locked_by_statement: false,
         is_main_database: false,
         committed_pages: None,
+        retained_pages: None,
         cached_version: 0,
         read_pages: PageSet::default(),
         page_size,
@@ -108,8 +112,8 @@ impl ReplicaSource {
     ) -> Result<()> {
         let (replica, state) =
             (&self.registration.get_shared().replica, &self.registration.connection);
-        let log =
-            &std::mem::take(&mut *state.row_log.lock()).finish_transaction(self.get_connection());
+        let row_log = std::mem::take(&mut *state.row_log.lock());
+        let log = &row_log.finish_transaction(self.get_connection());
         let is_offline = replica.get_status().is_offline;
         let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
         let (limit, read_pages) = (MAX_DERIVED_COMMIT_BYTES, &self.read_pages);
@@ -231,8 +235,13 @@ impl ReplicaSource {
             bail!(VolumeRecreated, "the volume has another page size now; open it again");
         }
         // `sqlite3_serialize` of an older SQLite puts zeros in place of a page that it cannot read.
-        if attachments.is_serializing() {
-            (0..reader.get_page_count()).try_for_each(|index| reader.read_page(index).map(drop))?;
+        self.retained_pages = None;
+        if attachments.is_serializing() && ignores_serialization_errors() {
+            let mut pages = DirtyPages::new(self.page_size, 0);
+            for index in 0..reader.get_page_count() {
+                pages.insert_page(index, reader.read_page(index)?.into())?;
+            }
+            self.retained_pages = Some(pages);
         }
         Ok(reader)
     }
@@ -304,7 +313,7 @@ impl ReplicaSource {
             Some(reader) => {
                 self.read_pages.extend(pages.get_indexes().iter());
                 self.cached_version = reader.get_content_version();
-                self.reader = Some(reader);
+                (self.reader, self.retained_pages) = (Some(reader), None);
                 Ok(self.cached_version)
             }
             None => {
@@ -343,6 +352,11 @@ impl PageSource for ReplicaSource {
         }
         let Some(reader) = &mut self.reader else { return self.get_reader().map(drop) };
         self.read_pages.insert(index);
+        if let Some(pages) = &self.retained_pages
+            && pages.read_page(index, page)?
+        {
+            return Ok(());
+        }
         let describe_query = || {
             // SAFETY: only the VFS calls this method.
             let sql = self.is_main_database.then(|| unsafe { self.query_finder.find_new_query() });
@@ -350,11 +364,20 @@ impl PageSource for ReplicaSource {
         };
         reader
             .read_page_for_query(index, page, describe_query)
-            .inspect_err(|error| self.handle_error(error))
+            .inspect_err(|error| self.handle_error(error))?;
+        self.retained_pages
+            .iter_mut()
+            .try_for_each(|it| it.insert_page(index, page.to_vec().into()))
+    }
+
+    fn retain_read_pages(&mut self) {
+        if ignores_serialization_errors() {
+            self.retained_pages.get_or_insert_with(|| DirtyPages::new(self.page_size, 0));
+        }
     }
 
     fn end_read(&mut self) {
-        (self.reader, self.committed_pages) = (None, None);
+        (self.reader, self.committed_pages, self.retained_pages) = (None, None, None);
         self.query_finder.forget_queries();
     }
 
@@ -386,8 +409,7 @@ impl PageSource for ReplicaSource {
     }
 
     fn may_ignore_read_errors(&mut self) -> bool {
-        self.reader.is_some()
-            && crate::missing_trace::may_start_serialization(self.get_connection())
+        self.reader.is_some() && may_start_serialization(self.get_connection())
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

@@ -51,6 +51,13 @@ impl Drop for TraceRegistration {
     }
 }
 
+/// Notes that the transaction of `db` has read something without a statement.
+pub fn record_untraced_read(db: *mut c_void) {
+    for (_, state) in VOLUMES.read().range([db.addr(), 0]..=[db.addr(), usize::MAX]) {
+        state.row_log.lock().untraced_reads.has_read = true;
+    }
+}
+
 /// # Safety
 /// `db` is open.
 pub unsafe fn install_trace(db: *mut c_void) {

@@ -3,6 +3,7 @@
 //!
 //! SQLite reports them to no callback, but counts their page accesses. An access between the end of one
 //! statement and the start of the next is such a read, unless an open cursor has been stepped meanwhile.
+//! `blob_handles.rs` covers that case.
 
 use std::ffi::c_int;
 
@@ -12,6 +13,8 @@ use crate::words::strip_keyword;
 #[derive(Default)]
 pub struct UntracedReadDetector {
     pub has_read: bool,
+    /// Whether a statement that returns rows has been open in the transaction.
+    pub has_cursor: bool,
     /// The page accesses and the result of [`count_other_steps`], if the last event was a statement's end.
     idle_counters: Option<([c_int; 2], c_int)>,
 }
@@ -40,6 +43,10 @@ impl UntracedReadDetector {
             // A handle can be read without a page access, and `statement` may be a BEGIN.
             self.has_read |= statement.is_read_only()
                 && connection.iterate_running_statements().any(RunningStatement::is_blob_handle);
+            self.has_cursor |= statement.is_read_only()
+                && connection.iterate_running_statements().any(RunningStatement::has_row);
+        } else {
+            self.has_cursor |= statement.has_result_columns();
         }
         if let Some((access_counts, step_count)) = self.idle_counters.take() {
             // SQLite also accesses pages to load a schema, but keeps no lock after that.

@@ -227,6 +227,7 @@ impl<S: PageSource + ?Sized> Database<S> {
     pub(crate) fn read_all_pages(&mut self) -> Result<()> {
         let mut page = vec![0; self.get_page_size()];
         let page_count = self.snapshot.map_or(0, |snapshot| snapshot.page_count);
+        self.source.retain_read_pages();
         (0..page_count).try_for_each(|index| self.read_page(index, &mut page))
     }
 

@@ -67,6 +67,10 @@ pub trait PageSource: Send {
         false
     }
 
+    /// Called before every page is read for `sqlite3_serialize`. Until the snapshot ends, a page whose
+    /// read has succeeded must stay readable.
+    fn retain_read_pages(&mut self) {}
+
     /// Commits `pages` on the snapshot, and returns the version of the result, which `read_page`
     /// serves from then on. `lazypage-script` never calls this: it returns the pages instead.
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

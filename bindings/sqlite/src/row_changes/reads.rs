@@ -133,7 +133,8 @@ pub fn may_have_fired_temporary_trigger(commit: &Commit) -> bool {
         !commit.schema.trigger_names.iter().any(|it| it == name)
             || commit.temporary_view_names.contains(name)
     };
-    commit.log.trigger_names.iter().any(|name| is_temporary(name))
+    commit.log.may_have_untraced_trigger
+        || commit.log.trigger_names.iter().any(|name| is_temporary(name))
 }
 
 /// What the other writes of a transaction can mean for a statement of a trigger.
