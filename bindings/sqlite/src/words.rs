@@ -31,6 +31,7 @@ pub struct Names(BTreeSet<String>);
 
 impl Names {
     /// Adds the words of `sql`, except a column of an upsert's `excluded`, and `*` as an operator.
+    /// For `IN table` it also adds `table.*`.
     pub fn add_sql(&mut self, sql: &str) {
         let words = split_words(&sql.to_ascii_lowercase());
         let get_text = |index: usize| words.get(index).map_or("", |word| &word.0);
@@ -40,6 +41,9 @@ impl Names {
                 text == "*" && !["", "select", "distinct", "all", ",", "."].contains(&last);
             if !is_operator && [second_last, last] != ["excluded", "."] {
                 self.add_name(text);
+            }
+            if last == "in" || [get_text(index.wrapping_sub(3)), last] == ["in", "."] {
+                self.add_name(&format!("{text}.*"));
             }
         }
     }

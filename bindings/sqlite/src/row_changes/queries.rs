@@ -13,6 +13,8 @@ pub struct Target {
     /// The columns of each unique key in lowercase, with their collations. One that is an
     /// expression, or of a partial index, has an empty name.
     pub unique_keys: Vec<Vec<(String, String)>>,
+    /// The columns that declare a collation, each with that. Both are in lowercase.
+    pub column_collations: Vec<(String, String)>,
     pub columns_with_default: Names,
     /// Whether a constraint or trigger can make any statement keep only some of its rows.
     pub may_skip_rows: bool,
@@ -38,7 +40,13 @@ fn build_match_query(
     let mut clauses = values().chain([write.with_clause, write.condition, write.result_columns]);
     let reads_other_rows = !write.joined_tables.is_empty() || clauses.any(has_subquery);
     let equalities = list_equalities(write.condition);
-    let is_compared = |(name, _): &(String, _)| equalities.iter().any(|it| it.0 == *name);
+    // With the column's own collation, an equality can match rows that differ in the key's.
+    let is_compared = |(name, key_collation): &(String, String)| {
+        let collations = target.iter().flat_map(|target| &target.column_collations);
+        let mut collations = collations.filter(|it| it.0 == *name).map(|it| &it.1);
+        equalities.iter().any(|it| it.0 == *name)
+            && collations.all(|it| it == "binary" || it.eq_ignore_ascii_case(key_collation))
+    };
     let mut keys = target.iter().flat_map(|target| &target.unique_keys);
     if !reads_other_rows && row_count > 0 && keys.any(|key| key.iter().all(is_compared)) {
         return None;

@@ -24,7 +24,10 @@ use super::table::quote_name;
 use super::triggers::is_fired_by;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
-use crate::words::{Names, has_keyword, has_subquery, list_equalities, split_before, split_words};
+use crate::words::{
+    Names, has_keyword, has_subquery, list_equalities, split_before, split_list, split_words,
+    strip_keyword,
+};
 use crate::write_statement::{Verb, WriteStatement};
 
 /// Ends a query of the application among the statements of a derived script.
@@ -61,11 +64,26 @@ const UNIQUE_KEYS_SQL: &str = r#"
     FROM pragma_index_list(?) AS list, pragma_index_xinfo(list.name) AS info
     WHERE list."unique" AND info.key ORDER BY list.seq"#;
 
-/// The SQL of the table `?1` and its triggers, and its columns that have a default.
+/// The SQL of the table `?1` and its triggers, its columns that have a default, and its own SQL.
 const DEFINITION_SQL: &str = r#"
     SELECT group_concat(sql, char(10)), (SELECT group_concat(format('"%w"', name))
-        FROM pragma_table_info(?1) WHERE dflt_value NOT LIKE 'null')
+        FROM pragma_table_info(?1) WHERE dflt_value NOT LIKE 'null'), max(iif(type = 'table', sql, NULL))
     FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE"#;
+
+/// Returns each column that `table_sql`, a CREATE TABLE, gives a collation, with that collation.
+fn list_column_collations(table_sql: &str) -> Vec<(String, String)> {
+    let body = split_before(split_before(table_sql, &["("]).1, &[")"]).0;
+    let mut collations = Vec::new();
+    for mut sql in split_list(strip_keyword(body, "(").unwrap_or_default(), ",") {
+        let get_first_word = |sql| split_words(sql).into_iter().next().unwrap_or_default().0;
+        let column = get_first_word(sql);
+        while let Some(rest) = strip_keyword(split_before(sql, &["collate"]).1, "collate") {
+            collations.push((column.clone(), get_first_word(rest)));
+            sql = rest;
+        }
+    }
+    collations
+}
 
 pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let table = read_table(commit.replica, name)?;
@@ -78,7 +96,7 @@ pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     let rowid_names = table.get_rowid_name().into_iter().flat_map(|name| [name, "rowid"]);
     let rowid_keys = rowid_names.map(|name| vec![(name.to_ascii_lowercase(), "BINARY".into())]);
     let definition = commit.replica.query(DEFINITION_SQL, params![name])?.rows.rows.concat();
-    let [sql, default_names] = [0, 1].map(|index| match definition.get(index) {
+    let [sql, default_names, table_sql] = [0, 1, 2].map(|index| match definition.get(index) {
         Some(Value::Text(text)) => text.to_ascii_lowercase(),
         Some(Value::NonUtf8Text(bytes)) => String::from_utf8_lossy(bytes).to_ascii_lowercase(),
         _ => String::new(),
@@ -91,6 +109,7 @@ pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     Ok(Target {
         unique_keys: keys.chain(rowid_keys).collect(),
         table,
+        column_collations: list_column_collations(&table_sql),
         columns_with_default: Names::from_sql(&default_names),
         may_skip_rows: has_action("ignore") || has_action("fail"),
         may_replace_rows: has_action("replace"),
@@ -458,7 +477,7 @@ impl<'a> Reads<'a> {
     fn scan_accessed_tables(&mut self) {
         self.compares_all_metadata = true;
         for name in &self.commit.schema.accessed_table_names {
-            self.scanned_columns.entry(name).or_default().add_name("*");
+            self.scanned_columns.entry(name).or_default().add_sql("*, rowid");
         }
     }
 
@@ -550,9 +569,7 @@ impl<'a> Reads<'a> {
             self.commit.schema.find_table(name).map(|it| read_table(self.commit.replica, it));
         let table = table.transpose()?;
         let run_scan = |names: &Names, limit| {
-            let columns = table
-                .as_ref()
-                .map_or("*".into(), |it| it.format_selection(|it| names.has_column(it)).0);
+            let columns = table.as_ref().map_or("*".into(), |it| it.format_read_columns(names));
             let sql = format!("SELECT {columns} FROM {}{limit}", quote_name(name));
             self.run_query(&Statement::new(sql), self.scanned_columns.len())
         };

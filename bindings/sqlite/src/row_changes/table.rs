@@ -5,6 +5,7 @@ use lazypage_core::{Result, bail, error};
 
 use super::diff::Record;
 use super::events::RowEvents;
+use crate::words::Names;
 
 /// Ends an INSERT whose rowid SQLite has chosen.
 pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
@@ -187,6 +188,18 @@ impl Table {
         let names = Vec::from_iter(names.filter(|name| !key_names.contains(name)));
         let has_column = !names.is_empty();
         ([key_names, names].concat().join(", "), has_column)
+    }
+
+    /// Returns its key and all that SQL with `names` can read from a row, as the result of a query.
+    pub fn format_read_columns(&self, names: &Names) -> String {
+        let reads_whole_row = names.has_name(&format!("{}.*", self.name));
+        let (columns, _) = self.format_selection(|it| reads_whole_row || names.has_column(it));
+        let lacks_rowid = self.columns.iter().any(|column| column.is_in_primary_key)
+            && ROWID_NAMES.iter().any(|name| names.has_name(name));
+        match self.rowid_name.filter(|_| lacks_rowid) {
+            Some(name) => format!("{columns}, {name}"),
+            None => columns,
+        }
     }
 
     /// Returns whether a statement of `events` may have moved another row to the key of `new`.
