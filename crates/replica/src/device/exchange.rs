@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::{
-    Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
+    Error, ErrorKind, LeaseId, Lsn, Outcome, Result, TransactionId, error,
     wire::{Exchange, Frame, Operation, QueryRows, WriteBody},
 };
 
@@ -52,6 +52,8 @@ pub(super) struct ExchangeCall {
     queued_ids: Vec<TransactionId>,
     undecided_ids: Vec<TransactionId>,
     write_count: usize,
+    /// The replica's snapshot when the request was built, on which the server records writes.
+    record_lsn: Option<Lsn>,
     released_leases: Vec<LeaseId>,
     sync: Option<RunningSync>,
     has_outcome: bool,
@@ -241,6 +243,7 @@ impl Device {
             queued_ids,
             undecided_ids: batch.ids.clone(),
             write_count: batch.ids.len(),
+            record_lsn: self.state.get_lsn(),
             released_leases,
             sync,
             has_outcome: false,
@@ -274,9 +277,12 @@ impl Device {
                     self.drop_conditional_sync(call);
                 }
             }
-            Frame::Undecided { id, error } => {
+            Frame::Undecided { id, mut error } => {
                 if self.remove_in_flight(call, id) {
                     let is_first = !std::mem::replace(&mut call.has_undecided_frame, true);
+                    if error.kind == ErrorKind::SnapshotExpired && !self.needs_snapshot(call, id) {
+                        error.kind = ErrorKind::Unavailable;
+                    }
                     self.apply_undecided(id, error, is_first);
                 }
             }
@@ -344,16 +350,19 @@ impl Device {
             }
             Blocked => {}
             NotResident => self.restage_values(id, error),
-            SnapshotExpired
-                if self.state.find_entry(id).is_some_and(OutboxEntry::lacks_expectations) =>
-            {
-                self.cancel_unrecorded_writes(&error)
-            }
+            SnapshotExpired => self.cancel_unrecorded_writes(&error),
             _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
             // A later write has the failure of the first one.
             _ if is_first => self.record_failure(error),
             _ => {}
         }
+    }
+
+    /// Returns whether the write `id` still needs the snapshot of `call`. While the call was in flight,
+    /// the device may have recorded the write itself, moved, and released that snapshot's lease.
+    fn needs_snapshot(&self, call: &ExchangeCall, id: TransactionId) -> bool {
+        call.record_lsn == self.state.get_lsn()
+            && self.state.find_entry(id).is_some_and(OutboxEntry::lacks_expectations)
     }
 
     fn has_earlier_write_in_flight(&self, id: TransactionId) -> bool {

@@ -152,3 +152,28 @@ fn reply_with_a_delta_without_its_base_moves_the_replica_only_after_the_pins_hav
     assert_eq!(driver.device.state.get_lsn(), Some(1));
     assert!(matches!(driver.device.poll_task(), Some(Task::TracePins { .. })));
 }
+
+#[test]
+fn expiry_of_a_snapshot_that_the_replica_has_left_is_transient() {
+    let mut driver = Driver::create(&MemoryStore::default(), []);
+    driver.device.request_sync(Vec::new(), None);
+    let (sync_call, _) = driver.poll_exchange();
+    driver.device.handle_frame(sync_call, Frame::Snapshot(create_snapshot(2)));
+    let mut entry = create_entry(1, 1);
+    entry.is_recorded = false;
+    driver.device.state.enqueue_entry(entry).unwrap();
+    let (upload_call, upload) = driver.poll_exchange();
+    assert_eq!((upload.record_lsn, upload.record_indexes), (1, vec![0]));
+
+    // A read records the write, so the replica moves while the server still records it.
+    driver.device.state.amend_script(create_id(1), create_script(1));
+    driver.send_reply(sync_call, []);
+    assert_eq!(driver.device.state.get_lsn(), Some(2));
+    assert_eq!(driver.device.state.list_releasable_leases().len(), 1);
+    let error = error!(SnapshotExpired, "snapshot 1 has expired");
+    driver.send_reply(upload_call, [Frame::Undecided { id: create_id(1), error }]);
+
+    let (_, failure) = driver.device.get_failure().unwrap();
+    assert_eq!(failure.kind, ErrorKind::Unavailable);
+    assert_eq!(driver.list_next_cancellations(), [None]);
+}
