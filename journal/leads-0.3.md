@@ -12,6 +12,5 @@ Model testers and fixers reported these while they checked K290 to K359. None ha
 | Resolution | `mine` repeats without end after `get_or_create` on two devices, and after a `strict` delete and reinsert of a replaced row. |
 | Resolution | A supplied total commits while a trigger's copy of it stays (K219). A force is refused if a child's rowid is taken (K299). |
 | Extension | An offline COMMIT that swaps UNIQUE values cannot be queued. |
-| Browser | Replies that each take 11 s fail a sync with a timeout of 30 s. `resolveConflict` takes `{}` as `mine`. |
 | Servers | Simulation `operations`, seed 1043 near `141ec600`: leadership alternates without end. |
 | Servers | `volume list` can fail in a storage outage after a rebuild (K298). A rebuild before the first upgraded start loses the revocations of 0.1.0. |
