@@ -176,6 +176,8 @@ impl Table {
 /// An FTS table.
 #[derive(Debug)]
 pub struct FullTextTable {
+    /// The name of its external content table or view.
+    pub content_name: Option<String>,
     /// The index among the arguments of `xUpdate` of the hidden column that takes commands.
     pub command_index: usize,
     /// Has one column for each argument of `xUpdate`. Absent if the table stores all its columns.
@@ -354,17 +356,17 @@ impl Schema {
             ..Table::default()
         };
         let sql = &loader.entries[name].sql;
-        let content_query =
-            find_option(sql, "content").filter(|it| !it.is_empty()).map(|content| {
-                let key = quote_identifier(
-                    find_option(sql, "content_rowid").as_deref().unwrap_or("rowid"),
-                );
-                let columns =
-                    declared_columns.iter().map(|it| format!(", {}", quote_identifier(&it.name)));
-                let (columns, content) = (String::from_iter(columns), quote_identifier(&content));
-                format!("SELECT {key}{columns} FROM main.{content} WHERE {key} = ?")
-            });
+        let content_name = find_option(sql, "content").filter(|it| !it.is_empty());
+        let content_query = content_name.as_ref().map(|content| {
+            let key =
+                quote_identifier(find_option(sql, "content_rowid").as_deref().unwrap_or("rowid"));
+            let columns =
+                declared_columns.iter().map(|it| format!(", {}", quote_identifier(&it.name)));
+            let (columns, content) = (String::from_iter(columns), quote_identifier(content));
+            format!("SELECT {key}{columns} FROM main.{content} WHERE {key} = ?")
+        });
         let table = FullTextTable {
+            content_name,
             content_query,
             data_root_page: loader
                 .find_shadow(name, "data")

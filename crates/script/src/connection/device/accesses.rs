@@ -62,7 +62,7 @@ fn list_definitions(session: &Session, condition: &'static str) -> Result<Vec<(S
 }
 
 /// Returns what an assignment of `column` writes through the constraints in `definition`. All columns
-/// that a constraint names share one part.
+/// that a constraint or a generated column names share one part.
 fn find_constrained_part(definition: &str, column: &str) -> Option<TablePart> {
     let names =
         tokenize(definition).filter(|it| unquote_token(it.text).eq_ignore_ascii_case(column));
@@ -101,9 +101,10 @@ fn collect_accesses<'a>(
         let accesses = &prepared.accesses;
         let programs = match accesses.contexts.is_empty() {
             true => Vec::new(),
-            false => {
-                list_definitions(session, "type IN ('view', 'trigger') AND sql LIKE '%join%'")?
-            }
+            false => list_definitions(
+                session,
+                "type IN ('view', 'trigger') AND (sql LIKE '%natural%' OR sql LIKE '%using%')",
+            )?,
         };
         if has_implicit_join_columns(sql)
             || programs.iter().any(|it| has_implicit_join_columns(&it.1))
@@ -139,6 +140,17 @@ fn collect_accesses<'a>(
             }
             read.insert((hash_table(table), part));
         }
+        // UPDATE, DELETE and `rebuild` read the external content only when they run.
+        let full_text_tables =
+            accesses.written_tables.iter().filter_map(|it| schema.full_text_tables.get(it));
+        for content_name in full_text_tables.filter_map(|it| it.content_name.as_ref()) {
+            let mut tables = schema.tables_by_storage.iter().filter(|(_, it)| it.is_ordinary());
+            let Some((name, _)) = tables.find(|(it, _)| it.eq_ignore_ascii_case(content_name))
+            else {
+                return Ok(None);
+            };
+            read.insert((hash_table(name), TablePart::All));
+        }
         let may_replace = tokenize(sql)
             .zip(tokenize(sql).skip(1))
             .any(|(token, next)| token.is_keyword("REPLACE") && next.text != "(");
@@ -149,7 +161,7 @@ fn collect_accesses<'a>(
                 Some(constraints) => constraints,
                 slot => slot.insert(list_definitions(
                     session,
-                    "type <> 'trigger' AND (sql LIKE '%unique%' OR sql LIKE '%check%')",
+                    "type = 'table' OR (type = 'index' AND sql LIKE '%unique%')",
                 )?),
             };
             let definitions = constraints.iter().filter(|it| it.0.eq_ignore_ascii_case(table));
