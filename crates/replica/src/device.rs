@@ -252,7 +252,7 @@ impl Device {
         }
         let has_sync_request = self.syncs.has_unstarted_request();
         match step {
-            UploadStep::Send(batch) if has_sync_request || !self.is_upload_window_full() => {
+            UploadStep::Send(batch) if has_sync_request || !self.is_upload_window_full(&batch) => {
                 self.build_exchange(platform, &batch).map(Some)
             }
             UploadStep::Done if has_sync_request => self
@@ -274,9 +274,11 @@ impl Device {
         progress.total_bytes.saturating_sub(progress.sent_bytes) > MAX_AWAITED_UPLOAD_BYTES
     }
 
-    fn is_upload_window_full(&self) -> bool {
+    fn is_upload_window_full(&self, batch: &Batch) -> bool {
+        // Later writes in flight wait for `batch` on the server, so they would never free the window.
+        let is_awaited = batch.in_flight_ids.len() < self.in_flight.len();
         let uploads = self.iterate_exchanges().filter(|call| call.has_undecided_write());
-        uploads.count() >= MAX_IN_FLIGHT_UPLOAD_COUNT
+        !is_awaited && uploads.count() >= MAX_IN_FLIGHT_UPLOAD_COUNT
     }
 
     fn iterate_exchanges(&self) -> impl Iterator<Item = &ExchangeCall> {

@@ -83,3 +83,22 @@ fn failed_guard_delays_its_write_while_the_earlier_outcome_is_missing() {
     assert!(driver.device.poll_call(&driver.platform, None).is_none());
     assert_eq!(list_write_numbers(&driver.poll_exchange().1), [2]);
 }
+
+/// K364: the server holds the later exchanges until the undecided write has arrived again.
+#[test]
+fn undecided_write_is_resent_while_later_writes_fill_the_upload_window() {
+    for kind in [ErrorKind::Blocked, ErrorKind::Unavailable] {
+        let mut driver = Driver::create(&MemoryStore::default(), []);
+        let call_ids = [1, 2, 3, 4, 5].map(|number| {
+            driver.device.state.enqueue_entry(create_entry(number, number.into())).unwrap();
+            if number == 5 {
+                assert!(driver.poll_call().is_none());
+                driver.device.request_sync(Vec::new(), None);
+            }
+            driver.poll_exchange().0
+        });
+        let error = lazypage_core::Error::new(kind, "a test fault");
+        driver.send_reply(call_ids[0], [Frame::Undecided { id: create_id(1), error }]);
+        assert_eq!(list_write_numbers(&driver.poll_exchange().1), [1]);
+    }
+}
