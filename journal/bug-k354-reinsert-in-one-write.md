@@ -1,10 +1,15 @@
 # K354: a reinsert in the same write hides a side effect
 
-Status: open. No attempt was made
+Status: fixed
 
 Found by a model tester of the fix of K344. One `checked` write has a trigger's update of a row, its DELETE and a new INSERT of its key. Another
-device reuses that rowid. `theirs` overwrites a value that was not shown.
+device reuses that rowid. `theirs` overwrote a value that was not shown.
 
-**Likely cause.** That fix covers only the rows that `add_row` merges across writes.
+**Cause.** The listing ran the INSERT, which failed on the taken key, so it had no side effects. The verification then took a column of the
+deleted row for a shown value.
+
+**Fix.** The rebase no longer runs an insert whose key is taken (see also K385). A column of a deleted row never counts as shown.
+
+**Cost.** None known.
 
 **Test.** `known/k354_reinsert_in_one_write_hides_side_effect`.

@@ -23,6 +23,7 @@ mod rowids;
 mod run;
 mod side_effects;
 mod transitions;
+mod vacated_keys;
 mod verification;
 
 use std::{fmt, str::FromStr};

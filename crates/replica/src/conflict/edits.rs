@@ -22,12 +22,17 @@ pub(super) struct EditedRow {
     pub is_inserted: bool,
     /// Whether the row exists now.
     pub exists: bool,
+    /// Whether another row may have its rowid. It then counts as deleted, unless the write inserts
+    /// that key again, and so collides with the other row.
+    pub is_replaced: bool,
     /// Whether its key is a rowid that VACUUM or a rebuild of its table may have given to another row.
     pub may_be_renumbered: bool,
     /// Whether its key may be a rowid, and its values do not show that it is the row that the device saw.
     pub is_unproven: bool,
     /// Whether the write inserts the row, and no other row has its key.
     pub can_be_restored: bool,
+    /// Whether the write has given another key to the row that had this one.
+    has_vacated_key: bool,
     /// Its key is the one before the write.
     pub row: RowConflict,
     /// Its key in the conflict, which an earlier write may have changed. It has none if it has taken
@@ -45,6 +50,12 @@ impl EditedRow {
         compute_cell_hash(&self.row.table, &self.row.key, "")
     }
 
+    /// Returns [`RowConflict::encode_identity`] for `listed_key`.
+    pub fn encode_listed_identity(&self) -> Option<Vec<u8>> {
+        let row = RowConflict::new(&self.row.table, self.listed_key.clone()?, self.row.cause);
+        Some(row.encode_identity())
+    }
+
     /// Returns the row with its conflicting columns and those for which `is_listed`, if it has any.
     pub fn select_conflict(&self, is_listed: impl Fn(&str) -> bool) -> Option<RowConflict> {
         let mut row = self.row.clone();
@@ -53,10 +64,12 @@ impl EditedRow {
         }
         row.columns.retain(|column| {
             let expected = if self.is_inserted { &column.mine } else { &column.base };
-            column.theirs != *expected || is_listed(&column.name)
+            column.theirs != *expected
+                || (self.is_replaced && column.theirs != column.mine)
+                || is_listed(&column.name)
         });
-        row.is_inserted_by_them = self.is_inserted;
-        (self.is_inserted || !row.columns.is_empty()).then_some(row)
+        row.is_inserted_by_them = self.is_inserted || self.is_replaced;
+        (row.is_inserted_by_them || !row.columns.is_empty()).then_some(row)
     }
 }
 
@@ -75,7 +88,7 @@ pub(super) fn find_new_key(change: &RowChange) -> Option<Vec<(String, Value)>> {
 pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) -> Vec<EditedRow> {
     // Each row has its directly assigned columns, once a statement has changed it.
     let mut rows = Vec::<(EditedRow, Option<BTreeSet<&String>>, bool)>::new();
-    let mut indexes = BTreeMap::new();
+    let (mut indexes, mut vacated_keys) = (BTreeMap::new(), BTreeSet::new());
     for change in changes {
         let (identity, is_direct) =
             (encode_row_key(&change.table, &change.key), change.source == ChangeSource::Statement);
@@ -86,9 +99,11 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
             let edited = EditedRow {
                 is_inserted,
                 exists: false,
+                is_replaced: false,
                 may_be_renumbered: false,
                 is_unproven: false,
                 can_be_restored: false,
+                has_vacated_key: vacated_keys.contains(&identity),
                 row,
                 listed_key: Some(change.key.clone()),
                 new_key: None,
@@ -116,6 +131,7 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
         }
         if let Some(key) = find_new_key(change) {
             indexes.remove(&identity);
+            vacated_keys.insert(identity);
             indexes.insert(encode_row_key(&change.table, &key), index);
             *new_key = Some(key);
         }
@@ -214,8 +230,15 @@ pub(super) fn read_edited_rows(
 ) -> Result<Vec<EditedRow>> {
     // The row that has taken the rowid of a `strict` insert is not another version of its row.
     let encode_key = |change: &RowChange| encode_row_key(&change.table, &change.key);
+    // A derived script and a pinned `INSERT OR ABORT` state the rowids that SQLite has chosen.
+    let may_be_assigned = |change: &RowChange| {
+        let syntax = recording.statements[change.statement_index as usize].syntax;
+        has_assigned_key(change)
+            || recording.script.is_derived()
+            || syntax.is_some_and(|it| it.conflict_action == Some("ABORT"))
+    };
     let native_inserts = (recording.iterate_changes())
-        .filter(|change| find_native_rowid(&recording.script, change).is_some());
+        .filter(|it| may_be_assigned(it) && find_native_rowid(&recording.script, it).is_some());
     let native_keys: BTreeSet<_> = native_inserts.map(encode_key).collect();
     let changes = recording.iterate_changes().filter(|it| {
         !native_keys.contains(&encode_key(it))
@@ -225,6 +248,7 @@ pub(super) fn read_edited_rows(
     let (script, details) = (&recording.script, &recording.script.write_set.details);
     let is_old_resolution =
         script.reuse_check == ReuseCheck::RefuseListed && details.statements.is_empty();
+    let mut replaced_keys = BTreeSet::new();
     for mut edited in merge_changes(changes) {
         let was_unproven = is_old_resolution
             || details.unproven_rows.binary_search(&edited.compute_hash()).is_ok();
@@ -239,7 +263,10 @@ pub(super) fn read_edited_rows(
         };
         let is_own_row =
             edited.is_inserted && values.is_some() && is_removed_by(scratch, row, &edited_rows)?;
-        let values = values.filter(|_| !is_own_row);
+        let identity = encode_row_key(&row.table, &row.key);
+        let is_vacated = edited.has_vacated_key && !replaced_keys.contains(&identity);
+        edited.listed_key.take_if(|_| is_vacated);
+        let values = values.filter(|_| !is_own_row && !is_vacated);
         let rowid = match row.key[..] {
             [(_, Value::Integer(rowid))] if !edited.is_inserted => Some(rowid),
             _ => None,
@@ -251,12 +278,18 @@ pub(super) fn read_edited_rows(
             && !was_unproven
             && has_base_values
             && has_unassigned_values(scratch, &images, row)?;
+        // In a derived script, SQLite may have chosen the key of that insert.
+        let is_reinserted = edited.can_be_restored
+            && !row.is_deleted_by_me
+            && edited.new_key.is_none()
+            && !script.is_derived();
         edited.can_be_restored &= values.is_none();
         edited.is_unproven = rowid.is_some() && !is_same_row;
         edited.may_be_renumbered =
             edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();
         let may_be_replaced = rowid.is_some_and(|rowid| reuses.is_listed(&row.table, rowid));
-        if let Some(values) = values.filter(|_| !may_be_replaced || is_same_row) {
+        edited.is_replaced = values.is_some() && may_be_replaced && !is_same_row;
+        if let Some(values) = values.filter(|_| !edited.is_replaced || is_reinserted) {
             for (column, value) in row.columns.iter_mut().zip(values) {
                 if column.base.may_be_abbreviated() && column.base == value.to_abbreviated() {
                     column.base = value.clone();
@@ -265,6 +298,7 @@ pub(super) fn read_edited_rows(
             }
             edited.exists = true;
         }
+        replaced_keys.extend(edited.is_replaced.then_some(identity));
         edited_rows.push(edited);
     }
     Ok(edited_rows)

@@ -258,9 +258,8 @@ impl MergedRows {
     }
 
     /// Applies a later edit of the device to the listed values of its row.
-    fn add_edit(&mut self, EditedRow { row: edit, listed_key, .. }: &EditedRow) {
-        let Some(key) = listed_key.clone() else { return };
-        let identity = RowConflict::new(&edit.table, key, edit.cause).encode_identity();
+    fn add_edit(&mut self, edited @ EditedRow { row: edit, .. }: &EditedRow) {
+        let Some(identity) = edited.encode_listed_identity() else { return };
         let rows = self.0.get_mut(&identity).into_iter().flat_map(|(_, rows)| rows);
         for listed in rows.filter(|listed| listed.cause == RowCause::Assigned) {
             listed.is_deleted_by_me = edit.is_deleted_by_me;
@@ -338,7 +337,7 @@ fn describe_conflict(
         read_cells.extend(encode_read_cells(write.id, &rebased.rows));
         destroyed_cells.extend(rebased.destroyed_cells);
         for edited in rebased.edited_rows.iter().filter(|edited| !edited.exists) {
-            let identity = edited.row.encode_identity();
+            let Some(identity) = edited.encode_listed_identity() else { continue };
             if edited.can_be_restored && (rebased.has_run || !unrestored_keys.contains(&identity)) {
                 restorable_keys.insert(identity);
             } else if !edited.row.is_deleted_by_me {

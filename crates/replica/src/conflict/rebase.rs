@@ -331,7 +331,8 @@ impl<'a, 'b> Rebase<'a, 'b> {
             }
             if let Some(listed_key) = edited.listed_key.as_ref().filter(|it| *it != key) {
                 listed_row.key.clone_from(listed_key);
-                let values = self.read_current_row(&listed_row)?.unwrap_or_default();
+                let values = self.read_current_row(&listed_row)?;
+                let values = values.filter(|_| !row.is_deleted_by_them).unwrap_or_default();
                 listed_row.columns.iter_mut().zip(values).for_each(|(it, value)| it.theirs = value);
             }
             let is_shown = (discarded.is_some()

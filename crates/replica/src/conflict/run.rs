@@ -21,6 +21,7 @@ use super::{
     rowids::{MovedRowids, correct_rowids},
     side_effects::{compare_changes, merge_samples},
     transitions::{Transition, merge_listed_changes},
+    vacated_keys::VacatedKeys,
 };
 use crate::WriteMode;
 
@@ -185,9 +186,10 @@ impl<'a> Planner<'a> {
             }
             let (run, mut moved) =
                 (WriteRun { rewritten, recorded }, MovedRowids::new(&self.plan.unused_rowids));
-            let mut is_adjusted = false;
+            let (mut is_adjusted, mut vacated) = (false, VacatedKeys::default());
             for statement in run.iterate_statements(self.original) {
-                is_adjusted |= self.adjust_statement(scratch, &statement, &mut moved)?;
+                is_adjusted |= self.adjust_statement(scratch, &statement, &mut moved, &vacated)?;
+                vacated.add_statement(&statement);
                 if is_adjusted && run_count < MAX_SINGLE_ADJUSTMENT_COUNT {
                     break;
                 }
@@ -238,6 +240,7 @@ impl<'a> Planner<'a> {
         scratch: &mut Scratch,
         run: &StatementRun,
         moved: &mut MovedRowids,
+        vacated: &VacatedKeys,
     ) -> Result<bool> {
         let (index, is_native) = (run.index, self.original.script.rowids == RowidSource::Native);
         moved.add_statement(run);
@@ -277,7 +280,9 @@ impl<'a> Planner<'a> {
             return Ok(true);
         }
         match self.choice {
-            Some(choice) => self.protect_listed_rows(scratch, choice, run, &deviation, moved),
+            Some(choice) => {
+                self.protect_listed_rows(scratch, choice, run, &deviation, moved, vacated)
+            }
             None => Ok(false),
         }
     }
@@ -290,6 +295,7 @@ impl<'a> Planner<'a> {
         run: &StatementRun,
         deviation: &Deviation,
         moved: &MovedRowids,
+        vacated: &VacatedKeys,
     ) -> Result<bool> {
         let form = run.rewriting.form;
         if run.old_changes.syntax.is_none() {
@@ -310,7 +316,7 @@ impl<'a> Planner<'a> {
                     true => merge_listed_changes(part.changes.iter()),
                     false => merge_samples(scratch, &run.new[part_index..=part_index])?.0,
                 };
-            for violation in transitions.values().filter(|it| choice.is_violated_by(it)) {
+            for violation in transitions.values().filter(|it| vacated.is_violation(choice, it)) {
                 if let Some(cause) = ordinal.and_then(|ordinal| expected.get(&ordinal)) {
                     is_adjusted |= self.drop_cause(scratch, choice, cause, part, violation)?;
                     continue;

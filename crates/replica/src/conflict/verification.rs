@@ -26,6 +26,7 @@ use super::{
     run::StatementRun,
     side_effects::Differences,
     transitions::Transitions,
+    vacated_keys::VacatedKeys,
 };
 
 /// The cells that the writes of one rebase have touched so far, by [`compute_cell_hash`].
@@ -93,6 +94,7 @@ pub(super) struct ResolvedStatement<'a> {
     pub run: &'a StatementRun<'a>,
     pub deviation: &'a Deviation<'a>,
     pub differences: &'a Differences,
+    pub vacated: &'a VacatedKeys,
     /// Whether its recorded changes have a rowid that may no longer be that of the same row.
     pub names_moved_rowid: bool,
     /// Whether it now stores the rowid of an insert that was left out.
@@ -159,7 +161,7 @@ impl ResolvedStatement<'_> {
         }
         self.verify_primary_changes(choice)?;
         let [_, transitions] = &self.differences.transitions;
-        if let Some(row) = transitions.values().find(|it| choice.is_violated_by(it)) {
+        if let Some(row) = transitions.values().find(|it| self.vacated.is_violation(choice, it)) {
             return Err(self.describe_refusal(&format!(
                 "overwrites a kept value of {} through a trigger, a view or REPLACE: keep mine for that row, or \
                  discard the write",
@@ -171,7 +173,9 @@ impl ResolvedStatement<'_> {
             let is_known = columns.iter().all(|column| {
                 let hash = compute_cell_hash(table, key, &column.name);
                 listed_rows.iter().any(|row| {
-                    row.cause != RowCause::Failed && row.find_column(&column.name).is_some()
+                    row.cause != RowCause::Failed
+                        && !row.is_deleted_by_them
+                        && row.find_column(&column.name).is_some()
                 }) || histories.iter().any(|history| history.is_known(hash, &column.theirs))
             });
             let is_index =

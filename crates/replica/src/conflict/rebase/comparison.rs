@@ -25,6 +25,7 @@ use crate::{
         run::{Planner, StatementRun},
         side_effects::{Differences, compare_changes},
         transitions::merge_listed_changes,
+        vacated_keys::VacatedKeys,
         verification::{CellHistory, ResolvedStatement},
     },
 };
@@ -143,7 +144,7 @@ impl Rebase<'_, '_> {
             history.add_recorded(&merge_listed_changes(original.iterate_changes()));
             history
         });
-        let mut has_accepted_parents = true;
+        let (mut has_accepted_parents, mut vacated) = (true, VacatedKeys::default());
         for run in write_run.iterate_statements(original) {
             let names_moved_rowid = run.rewriting.expected_changes.iter().any(|it| {
                 let is_renumberable = it.source == ChangeSource::View
@@ -169,6 +170,7 @@ impl Rebase<'_, '_> {
                     run: &run,
                     deviation,
                     differences,
+                    vacated: &vacated,
                     names_moved_rowid,
                     stores_unused_rowid,
                 }
@@ -179,6 +181,7 @@ impl Rebase<'_, '_> {
                 let hashes = cells.map(|it| compute_cell_hash(&row.table, &row.key, &it.name));
                 inherited_cells.extend(hashes.filter(|it| self.history.written.contains(it)));
             }
+            vacated.add_statement(&run);
             history.add_recorded(&differences.transitions[0]);
             history.add_written(&differences.transitions[1]);
             if run.rewriting.form == Form::Pinned {
