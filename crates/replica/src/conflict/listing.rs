@@ -75,19 +75,23 @@ pub(super) struct Listing {
     read_cells: BTreeSet<Vec<u8>>,
 }
 
-/// Encodes each [`RowCause::Read`] row of `rows` of the write `id`, and each of its current values.
-fn encode_read_cells(id: TransactionId, rows: &[RowConflict]) -> impl Iterator<Item = Vec<u8>> {
-    rows.iter().filter(|row| row.cause == RowCause::Read).flat_map(move |row| {
-        let identity = (id, &row.table, &row.key, row.is_deleted_by_them, row.is_inserted_by_them);
-        let cells = row.columns.iter().map(|column| Some((&column.name, &column.theirs)));
-        cells.chain([None]).map(move |cell| encode_value(&(identity, cell)))
-    })
+/// Encodes each [`RowCause::Read`] row of the write `id`, each of its current values, and each of
+/// [`RebasedWrite::keyless_read_digests`].
+fn encode_read_cells(id: TransactionId, rebased: &RebasedWrite) -> impl Iterator<Item = Vec<u8>> {
+    let cells =
+        rebased.rows.iter().filter(|row| row.cause == RowCause::Read).flat_map(move |row| {
+            let identity =
+                (id, &row.table, &row.key, row.is_deleted_by_them, row.is_inserted_by_them);
+            let cells = row.columns.iter().map(|column| Some((&column.name, &column.theirs)));
+            cells.chain([None]).map(move |cell| encode_value(&(identity, cell)))
+        });
+    cells.chain(rebased.keyless_read_digests.iter().map(move |digest| encode_value(&(id, digest))))
 }
 
 impl Listing {
-    /// Returns whether it has shown each changed read in `rows` for the write `id`.
-    pub fn contains_reads(&self, id: TransactionId, rows: &[RowConflict]) -> bool {
-        encode_read_cells(id, rows).all(|cell| self.read_cells.contains(&cell))
+    /// Returns whether it has shown each changed read of the write `id`.
+    pub fn contains_reads(&self, id: TransactionId, rebased: &RebasedWrite) -> bool {
+        encode_read_cells(id, rebased).all(|cell| self.read_cells.contains(&cell))
     }
 }
 
@@ -334,7 +338,7 @@ fn describe_conflict(
     let lacks_pages = rebased_writes.iter().any(|rebased| rebased.lacks_pages);
     let (mut read_cells, mut unrestored_keys) = (BTreeSet::new(), BTreeSet::new());
     for (write, rebased) in writes.iter().zip(rebased_writes) {
-        read_cells.extend(encode_read_cells(write.id, &rebased.rows));
+        read_cells.extend(encode_read_cells(write.id, &rebased));
         destroyed_cells.extend(rebased.destroyed_cells);
         for edited in rebased.edited_rows.iter().filter(|edited| !edited.exists) {
             let Some(identity) = edited.encode_listed_identity() else { continue };

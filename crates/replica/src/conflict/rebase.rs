@@ -61,6 +61,8 @@ pub(super) struct RebasedWrite {
     pub pending_reads: Vec<RowConflict>,
     /// The new digests that differ from the recorded ones. They also cover what `rows` abbreviates.
     pub digests: Vec<u64>,
+    /// Those of the results with a difference that `rows` does not identify by a key.
+    pub keyless_read_digests: Vec<u64>,
     /// See [`Differences::destroyed_cells`](super::side_effects::Differences::destroyed_cells).
     pub destroyed_cells: Vec<u64>,
     /// Whether it has run. Otherwise `rows` has only its assigned values.
@@ -475,7 +477,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     ) -> bool {
         self.choice.is_some_and(|choice @ Choice { listing, .. }| {
             write.id != listing.conflict.transaction_id
-                && !listing.contains_reads(write.id, &rebased.rows)
+                && !listing.contains_reads(write.id, rebased)
                 && !choice.chooses_all_values(original)
         })
     }

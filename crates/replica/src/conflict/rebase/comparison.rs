@@ -50,6 +50,11 @@ fn get_result(statement: &Statement) -> Option<&ResultExpectation> {
     statement.expect.as_ref()?.result.as_ref()
 }
 
+/// Returns the digest of `result` if one of its differences `rows` has no key.
+fn find_keyless_digest(rows: &[RowConflict], result: Option<&ResultExpectation>) -> Option<u64> {
+    result.filter(|_| rows.iter().any(|row| row.key.is_empty())).map(|result| result.digest)
+}
+
 impl Rebase<'_, '_> {
     /// Adds to `rebased` the rows of `query` that the earlier writes of this rebase have changed.
     fn find_pending_reads(&mut self, query: &Script, rebased: &mut RebasedWrite) -> Result<()> {
@@ -79,6 +84,7 @@ impl Rebase<'_, '_> {
                 self.scratch.database.run_query(query_script.clone(), Layer::Rebased)?;
             let results = [get_result(&query.statement), result.as_ref()];
             let rows = compare_results(self.scratch, &query_script, results)?;
+            rebased.keyless_read_digests.extend(find_keyless_digest(&rows, result.as_ref()));
             if !rows.is_empty() {
                 rebased.rows.extend(rows);
                 rebased.digests.extend(result.as_ref().map(|result| result.digest));
@@ -228,6 +234,7 @@ impl Rebase<'_, '_> {
                 compare_results(self.scratch, &query, [get_result(old), get_result(&new[0])])?
             }
         };
+        rebased.keyless_read_digests.extend(find_keyless_digest(&rows, get_result(&new[0])));
         let [old_digests, new_digests] = [std::slice::from_ref(old), run.new].map(|statements| {
             statements
                 .iter()
