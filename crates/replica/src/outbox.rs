@@ -31,8 +31,11 @@ const MAX_SEARCHED_ENTRY_COUNT: usize = 1024;
 impl OutboxEntry {
     /// Returns the entry that only makes the servers record a refusal for this id.
     fn to_discarded(&self) -> Self {
+        // Another copy may have committed it with other rows than this one has shown.
+        let may_differ = self.reference.is_supplied || !self.has_exact_local_run();
         Self {
             sequence: self.sequence,
+            shown_rows: if may_differ { self.shown_rows.clone() } else { Vec::new() },
             is_sent: self.is_sent,
             origin: self.origin,
             state: EntryState::Discarding,
@@ -440,9 +443,13 @@ impl ReplicaState {
             Some(_) if !needs_record => Change::EntryRemoved(id),
             _ => Change::EntryStored(Box::new(entry.to_discarded())),
         };
+        // The application has not seen the refusal that would have reported these rows as void.
+        let void_rows = (entry.may_hold_void_rows() && !entry.is_reported)
+            .then(|| Change::RowsVoided(id, entry.shown_rows.clone()));
         self.require_in_provisional_dependents(id, true);
         self.withdraw_resolved_dependents(id)?;
         let mut changes = self.void_rowids_of(id)?;
+        changes.extend(void_rows);
         changes.push(change);
         self.ledger.commit_changes(changes)?;
         self.cancel_dependents(id);
