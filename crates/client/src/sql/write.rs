@@ -20,6 +20,11 @@ fn is_expectation_failure(error: &Error) -> bool {
         && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidTaken))
 }
 
+/// Returns whether the servers have recorded `error` as a refusal for one of their limits.
+fn is_limit_refusal(error: &Error) -> bool {
+    error.kind == ErrorKind::LimitExceeded && error.transaction_id.is_some() && !error.is_queued
+}
+
 impl Replica {
     /// Runs `sql` as one transaction, and returns once it is acknowledged, or queued if the
     /// replica is offline.
@@ -110,7 +115,10 @@ impl Replica {
             .reserve_if_contended(list_prefetch_scripts(Some(script)).pop().unwrap_or_default())?;
         attempt.ticket = Some(self.engine.create_retry_ticket());
         let (mut attempt_count, mut slow_attempt_count) = (1, 0);
+        // Once the servers have refused it as a script for a limit, it is sent as pages with this id.
+        let fallback_id = derive_retry_id(attempt.reference.id);
         loop {
+            let may_run_on_server = attempt.reference.id != fallback_id;
             let start_time = self.engine.get_time();
             let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
@@ -130,13 +138,28 @@ impl Replica {
                         u32::from(duration > self.engine.lock().get_granted_duration());
                     if slow_attempt_count == MAX_SLOW_ATTEMPT_COUNT {
                         self.engine.retire_ticket(true);
-                        if let Some(result) = self.run_slow_write(script, &mut attempt)? {
-                            return Ok(WriteResult { attempt_count, ..result });
+                        match self.run_slow_write(script, &mut attempt, may_run_on_server) {
+                            Ok(Some(result)) => return Ok(WriteResult { attempt_count, ..result }),
+                            Ok(None) => {}
+                            Err(error) if may_run_on_server && is_limit_refusal(&error) => {
+                                (attempt.mode, attempt.allows_no_change) =
+                                    (WriteMode::Strict, false);
+                                attempt.reference.id = fallback_id;
+                            }
+                            Err(error) => return Err(error),
                         }
                         slow_attempt_count = 0;
                         self.engine.reserve_if_contended(Script::default())?;
                         attempt.ticket = Some(self.engine.create_retry_ticket());
                     }
+                }
+                // An earlier call with the supplied id may have committed under `fallback_id`.
+                Err(error)
+                    if may_run_on_server
+                        && attempt.reference.is_supplied
+                        && is_limit_refusal(&error) =>
+                {
+                    attempt.reference.id = fallback_id
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
@@ -155,6 +178,7 @@ impl Replica {
         &self,
         script: &Script,
         attempt: &mut Attempt,
+        may_run_on_server: bool,
     ) -> Result<Option<WriteResult>> {
         if self.engine.client.get_access() == Some(Access::Admin) {
             let result = self.engine.run_reserved(|ticket| {
@@ -165,7 +189,7 @@ impl Replica {
                 return result.map(Some);
             }
         }
-        if self.requires_strict_mode(script, attempt.options) {
+        if !may_run_on_server || self.requires_strict_mode(script, attempt.options) {
             return Ok(None);
         }
         (attempt.mode, attempt.allows_no_change, attempt.ticket) = (WriteMode::Script, true, None);
