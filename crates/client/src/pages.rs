@@ -238,7 +238,11 @@ impl PageTransaction {
         let mut entry = OutboxEntry::new(reference, digest, WriteMode::Strict);
         entry.pages = Some(Arc::new(pages));
         entry.source_script = self.source_script.take().map(Arc::new);
-        if let Some(script) = self.recorded_script.take() {
+        if let Some(mut script) = self.recorded_script.take() {
+            if script.time_ms == 0 {
+                // It dates a retry after a reset.
+                script.time_ms = engine.client.platform.get_unix_time_ms();
+            }
             entry.set_script(Arc::new(script));
             entry.is_recorded = true;
         }

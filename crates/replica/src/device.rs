@@ -248,7 +248,7 @@ impl Device {
         if let UploadStep::Send(batch) = &step
             && let Some((entry, earlier_id)) = self.find_unconfirmed_refusal(batch)
         {
-            return Ok(self.cancel_earlier_attempt(&entry, earlier_id));
+            return Ok(self.cancel_earlier_attempt(platform, &entry, earlier_id));
         }
         let has_sync_request = self.syncs.has_unstarted_request();
         match step {

@@ -7,12 +7,12 @@
 use lazypage_core::{Lsn, TransactionId, wire::WriteAge};
 use serde::{Deserialize, Serialize};
 
-use crate::{OutboxEntry, ReplicaState};
+use crate::{OutboxEntry, Platform, ReplicaState};
 
 /// The part of an entry's history that outlasts a retry, a discard and a reset.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WriteOrigin {
-    /// The `time_ms` of its script, if it was queued without a creation LSN.
+    /// The `time_ms` of its script, if it was queued or retried without a creation LSN.
     pub queued_at_ms: Option<u64>,
     /// Its creation LSN before the last reset. A rebuild and a force keep a volume's LSNs.
     pub previous_created_lsn: Option<Lsn>,
@@ -48,8 +48,20 @@ impl ReplicaState {
         entry.origin.queued_at_ms.or_else(|| Some(self.load_script_skeleton(entry).ok()??.time_ms))
     }
 
-    /// Returns the age by which the servers date a lookup of `entry`, if it has no creation LSN.
+    /// Returns the age by which the servers date `entry`, if it or its first attempt has no creation LSN.
     pub fn find_write_age(&self, entry: &OutboxEntry, device_time_ms: u64) -> Option<WriteAge> {
-        Some(WriteAge { queued_at_ms: self.find_queue_time_ms(entry)?, device_time_ms })
+        let queued_at_ms = entry.origin.queued_at_ms.or_else(|| self.find_queue_time_ms(entry))?;
+        Some(WriteAge { queued_at_ms, device_time_ms })
+    }
+
+    /// Like [`Self::find_write_age`], if the entry `id` is a retry, whose creation LSN is an estimate.
+    pub(crate) fn find_retry_age(
+        &self,
+        id: TransactionId,
+        platform: &dyn Platform,
+    ) -> Option<WriteAge> {
+        let entry = self.find_entry(id).filter(|entry| entry.reference.created_lsn.is_some())?;
+        let queued_at_ms = entry.origin.queued_at_ms?;
+        Some(WriteAge { queued_at_ms, device_time_ms: platform.get_unix_time_ms() })
     }
 }

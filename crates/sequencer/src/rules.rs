@@ -6,7 +6,7 @@ use lazypage_core::{
     Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, Result, SnapshotHash, SnapshotId,
     TransactionId, bail, error,
     script::{Conflict, ConflictKind, Rows},
-    wire::WriteRef,
+    wire::{WriteAge, WriteRef},
 };
 
 use crate::Disposition;
@@ -30,6 +30,21 @@ pub fn bound_creation(
     let is_old =
         Duration::from_millis(now_ms.saturating_sub(queued_at_ms).max(device_age_ms)) > max_age;
     WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
+}
+
+/// Dates an old retry to LSN 1, if its first attempt has no creation LSN in this history. Its own LSN is
+/// only an estimate: another copy of the replica may have retried it at any time since it was queued.
+/// It is old if either clock leaves less than [`MAX_UNDATED_AGE`], or half, of `outcome_retention`.
+pub fn bound_retry_creation(
+    reference: WriteRef,
+    age: WriteAge,
+    now_ms: u64,
+    outcome_retention: Duration,
+) -> WriteRef {
+    let max_age = outcome_retention - MAX_UNDATED_AGE.min(outcome_retention / 2);
+    let age_ms = now_ms.max(age.device_time_ms).saturating_sub(age.queued_at_ms);
+    let max_lsn = if Duration::from_millis(age_ms) > max_age { 1 } else { Lsn::MAX };
+    WriteRef { created_lsn: reference.created_lsn.map(|lsn| lsn.min(max_lsn)), ..reference }
 }
 
 /// Returns the answer to a write with `digest` whose id already has `record`. If that has another
@@ -126,6 +141,20 @@ pub fn is_final_refusal(kind: ErrorKind) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn old_retry_is_dated_to_the_first_commit() {
+        const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+        let retention = Duration::from_millis(45 * DAY_MS);
+        for (lsn, node_day, device_day, expected) in
+            [(11, 38, 38, 11), (11, 39, 0, 1), (11, 0, 39, 1), (0, 39, 39, 0)]
+        {
+            let reference = WriteRef { created_lsn: Some(lsn), ..WriteRef::default() };
+            let age = WriteAge { queued_at_ms: 0, device_time_ms: device_day * DAY_MS };
+            let bounded = bound_retry_creation(reference, age, node_day * DAY_MS, retention);
+            assert_eq!(bounded.created_lsn, Some(expected));
+        }
+    }
 
     #[test]
     fn taken_rowid_blocks_every_later_write_in_turn() {

@@ -114,6 +114,9 @@ pub struct Exchange {
     pub guards: Vec<WriteGuard>,
     /// The device's Unix time in milliseconds, if a write has no `created_lsn`.
     pub device_time_ms: Option<u64>,
+    /// The age of each retry in `writes` whose first attempt has no `created_lsn` in this history.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub retry_ages: Vec<(TransactionId, WriteAge)>,
 }
 
 /// Leaves the writes from `first_index` on undecided with `Blocked`, unless `earlier` has succeeded
@@ -166,7 +169,7 @@ pub struct WriteRef {
     pub is_supplied: bool,
 }
 
-/// Dates a write that has no `created_lsn`. Both values are Unix times of the device.
+/// Dates a write that has no `created_lsn`, or its retry. Both values are Unix times of the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteAge {
     pub queued_at_ms: u64,

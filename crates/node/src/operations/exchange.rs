@@ -1,13 +1,16 @@
 //! One exchange of a wake: the outbox, then any reservation, then the sync and its pages.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::OptionFuture;
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
-    wire::{Exchange, Frame, Reserve, SyncRequest, WriteBody, WriteRef},
+    wire::{Exchange, Frame, Reserve, SyncRequest, WriteAge, WriteBody, WriteRef},
 };
-use lazypage_sequencer::{ReservationRequest, rules::bound_creation};
+use lazypage_sequencer::{
+    ReservationRequest,
+    rules::{bound_creation, bound_retry_creation},
+};
 use lazypage_shard::{LeaseRequest, SnapshotView};
 
 pub use super::outbox::send_outcomes;
@@ -47,6 +50,17 @@ pub(super) fn date_write(
     Ok(bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention))
 }
 
+/// Applies [`bound_retry_creation`].
+pub(super) fn date_retry(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    reference: WriteRef,
+    age: WriteAge,
+) -> Result<WriteRef> {
+    let retention = context.shard.get_complete_outcome_age(volume_id)?;
+    Ok(bound_retry_creation(reference, age, context.node.clock.read_time_ms(), retention))
+}
+
 /// Serves `exchange`.
 pub async fn run_exchange(
     context: &Context<'_>,
@@ -66,6 +80,7 @@ pub async fn run_exchange(
         record_equivalent_lsn,
         guards,
         device_time_ms,
+        retry_ages,
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -83,6 +98,7 @@ pub async fn run_exchange(
             check_ancestor(&shard.open_head(volume_id)?, known).await?;
         }
         let mut loaded_writes = Vec::with_capacity(writes.len());
+        let retry_ages = BTreeMap::from_iter(retry_ages);
         for write in writes {
             let mut queued_at_ms = match write.body {
                 WriteBody::CancelUndated { queued_at_ms, .. } => Some(queued_at_ms),
@@ -95,6 +111,9 @@ pub async fn run_exchange(
             if let Some(queued_at_ms) = queued_at_ms {
                 write.reference =
                     date_write(context, volume_id, write.reference, queued_at_ms, device_time_ms)?;
+            }
+            if let Some(&age) = retry_ages.get(&write.reference.id) {
+                write.reference = date_retry(context, volume_id, write.reference, age)?;
             }
             loaded_writes.push(write);
         }

@@ -113,6 +113,7 @@ pub async fn run_operation(
                 let (queued_at_ms, time_ms) = (age.queued_at_ms, Some(age.device_time_ms));
                 reference =
                     exchange::date_write(context, volume_id, reference, queued_at_ms, time_ms)?;
+                reference = exchange::date_retry(context, volume_id, reference, age)?;
             }
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
                 return Ok(());

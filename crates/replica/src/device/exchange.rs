@@ -225,6 +225,9 @@ impl Device {
                 .filter(|it| !writes.is_empty() || Some(it.lsn) != self.state.get_lsn()),
             guards,
             device_time_ms: None,
+            retry_ages: (batch.ids.iter())
+                .filter_map(|&id| Some((id, self.state.find_retry_age(id, platform)?)))
+                .collect(),
             writes,
             ticket: ticket_number,
             reserve: ticket.and_then(|ticket| ticket.reserve),

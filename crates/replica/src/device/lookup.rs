@@ -84,6 +84,7 @@ impl Device {
     /// Makes the servers record the refusal of `earlier_id` again, unless a lookup is running.
     pub(super) fn cancel_earlier_attempt(
         &mut self,
+        platform: &dyn Platform,
         entry: &OutboxEntry,
         earlier_id: TransactionId,
     ) -> Option<Call> {
@@ -97,7 +98,9 @@ impl Device {
             requires: Vec::new(),
             body: WriteBody::Cancel(ErrorKind::Blocked),
         };
-        let exchange = Exchange { writes: vec![write], ..Exchange::default() };
+        let age = self.state.find_retry_age(entry.get_id(), platform);
+        let retry_ages = Vec::from_iter(age.map(|age| (earlier_id, age)));
+        let exchange = Exchange { writes: vec![write], retry_ages, ..Exchange::default() };
         let operation = Operation::Exchange(exchange);
         Some(self.register_lookup(entry, Purpose::EarlierAttempt(earlier_id), operation))
     }
