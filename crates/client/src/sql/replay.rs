@@ -299,9 +299,11 @@ impl Session {
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
                 }
                 Ok(_) => {}
+                // A guard that fails after a skipped trigger may hold on the servers.
                 Err(error)
                     if error.kind == ErrorKind::Conflict
                         && is_queued_script(entry)
+                        && self.get_omission() < Omission::Writes
                         && !self.get_reader().engine.may_have_stale_token(
                             &script,
                             entry.sequence,
