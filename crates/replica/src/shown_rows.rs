@@ -30,6 +30,7 @@ pub(crate) struct NamedValues {
     integers: BTreeSet<i64>,
     keys: Vec<u64>,
     fragments: Vec<u32>,
+    has_rowid_token: bool,
 }
 
 impl NamedValues {
@@ -42,7 +43,10 @@ impl NamedValues {
         let keys = sort_keys([script, &reads].map(Script::list_stated_keys).concat());
         let mut fragments = [script, &reads].map(Script::list_stated_fragments).concat();
         fragments.sort_unstable();
-        Self { integers: collect_stated_integers(script), keys, fragments }
+        let rowid_hashes = ["rowid", "_rowid_", "oid"].map(hash_name);
+        let mut name_hashes = [script, &reads].into_iter().flat_map(iterate_name_hashes);
+        let has_rowid_token = name_hashes.any(|hash| rowid_hashes.contains(&hash));
+        Self { integers: collect_stated_integers(script), keys, fragments, has_rowid_token }
     }
 
     /// Returns whether `later`, which has these values, contains the name of `row`.
@@ -54,6 +58,12 @@ impl NamedValues {
             RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
             RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
             RowName::UnlistedRandomKeys => true,
+            RowName::UnlistedCopies(column) => later.accesses.may_read_column(row.table, column),
+            RowName::CreatedRowids(first, last) => {
+                self.has_rowid_token
+                    && self.integers.range(first..).next().is_some_and(|it| *it <= last)
+                    && later.accesses.may_access_table(row.table)
+            }
             RowName::RandomFragment(fragment) => self.fragments.binary_search(&fragment).is_ok(),
             RowName::CopiedFragment(fragment, column) => {
                 self.fragments.binary_search(&fragment).is_ok()

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use lazypage_core::script::{
-    TableExpectation, Value,
+    MAX_HASHED_ROW_COUNT, TableExpectation, Value,
     tokens::{Token, tokenize},
 };
 use lazypage_core::{ErrorKind, Result};
@@ -110,8 +110,8 @@ impl SchemaChange {
     }
 }
 
-/// Passes the rows of `step` to the effect tracker, if it is a CREATE TABLE AS that has succeeded and
-/// can have stored random keys.
+/// Passes the rows of `step` to the effect tracker, if it is a CREATE TABLE AS that has succeeded.
+/// Without a random number, it reads only those that have a hash of their own.
 pub fn report_created_rows(session: &mut Session, step: &Step<'_>) -> Result<()> {
     let accesses = &step.prepared.accesses;
     for table in accesses.created_tables.iter().filter(|_| accesses.has_select) {
@@ -119,18 +119,25 @@ pub fn report_created_rows(session: &mut Session, step: &Step<'_>) -> Result<()>
         let has_drawn_number =
             callbacks.tracker.borrow().effects.as_ref().is_some_and(|it| it.has_drawn_number());
         let is_table = |entry: &Vec<String>| entry[0] == "table" && entry[1] == *table;
-        if !has_drawn_number || !read_catalog(session)?.iter().any(is_table) {
+        if !read_catalog(session)?.iter().any(is_table) {
             continue;
         }
-        let sql = format!("SELECT * FROM main.{}", quote_identifier(table));
-        let (prepared, mut is_first) = (session.prepare_statement(&sql)?, true);
+        let max_row_count = if has_drawn_number { i64::MAX } else { MAX_HASHED_ROW_COUNT as i64 };
+        let (name, limit) = (quote_identifier(table), max_row_count.saturating_add(1));
+        let sql = format!("SELECT * FROM main.{name} LIMIT {limit}");
+        let (prepared, mut rowid) = (session.prepare_statement(&sql)?, 0);
         prepared.compiled.run(&session.handle, &[], |values| {
-            if let Some(effects) = &mut callbacks.tracker.borrow_mut().effects {
-                effects.add_created_row(table, &prepared.compiled.columns, values, is_first);
+            rowid += 1;
+            if let Some(effects) = &mut callbacks.tracker.borrow_mut().effects
+                && rowid <= max_row_count
+            {
+                effects.add_created_row(table, &prepared.compiled.columns, values, rowid);
             }
-            is_first = false;
             Ok(())
         })?;
+        if let Some(effects) = &mut callbacks.tracker.borrow_mut().effects {
+            effects.end_created_table(table, rowid, rowid <= max_row_count);
+        }
     }
     Ok(())
 }

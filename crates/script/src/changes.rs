@@ -180,7 +180,13 @@ impl ChangeTracker {
         let Some(table) = table else { return Ok(None) };
         let is_avoided =
             |rowid| self.effects.as_ref().is_some_and(|it| it.is_rowid_avoided(table, rowid));
-        self.rowids.choose_rowid(table, is_taken, is_avoided)
+        let rowid = self.rowids.choose_rowid(table, is_taken, is_avoided)?;
+        if let Some((effects, rowid)) = self.effects.as_mut().zip(rowid)
+            && !table.is_ordinary()
+        {
+            effects.add_virtual_rowid(root_page, rowid);
+        }
+        Ok(rowid)
     }
 
     pub fn record_native_rowid(&mut self, root_page: u32, rowid: i64) {
@@ -304,6 +310,9 @@ impl ChangeTracker {
         let is_command = is_insert
             && update.arguments.get(command_index).is_some_and(|it| *it != ValueRef::Null);
         statement.has_changed_row |= !is_command;
+        if let Some(effects) = &mut self.effects {
+            effects.begin_document(update.arguments.get(2..command_index).unwrap_or_default());
+        }
         if statement.comparison.is_some() {
             statement.virtual_inputs.add_update(&update, full_text, is_command);
         }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{
     MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert, ShownRow,
     TableEffects, hash_name, is_placeholder,
@@ -11,10 +12,11 @@ use lazypage_core::script::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::{RowEvent, RowImage};
+use crate::lexer::Verb;
 use crate::random_keys::{
     RandomKeyTracker, RandomRow, StoredValue, UnclassifiedValues, iterate_stored_values,
 };
-use crate::schema::Table;
+use crate::schema::{Table, unquote_token};
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
 use crate::{RunMode, RunOptions};
@@ -38,7 +40,6 @@ pub struct InsertSource {
     trigger_hash: u64,
     values_index: u64,
     unique_columns: u64,
-    is_from_loop: c_int,
     lacks_keys: c_int,
     has_values_clause: c_int,
     skips_loops: c_int,
@@ -48,13 +49,9 @@ struct InsertedRow {
     rowid: i64,
     rowid_name: Option<RowName>,
     random_row: Option<RandomRow>,
-    /// Covers the row of the VALUES clause and the triggers that have caused the insert.
-    origin_hash: u64,
-    /// Covers its key and its origin.
-    key_hash: u64,
+    /// Covers its key, its origin and the keys of its source rows. Without those, it is `value_hash`.
+    identity: u64,
     value_hash: u64,
-    /// For a row that a loop has produced: covers its key and those of its source rows.
-    source_hash: Option<u64>,
     /// Like `value_hash`, without the rowid.
     content_hash: u64,
     is_direct: bool,
@@ -92,18 +89,22 @@ pub struct EffectTracker {
     statement_hash: u64,
     highest_surplus_rowid: i64,
     random_keys: RandomKeyTracker,
-    /// The tables of CREATE TABLE AS, whose rows no hook reports, until [`Self::add_created_row`].
+    /// The tables of CREATE TABLE AS, whose rows no hook reports, until [`Self::end_created_table`].
     unreported_tables: Vec<ShortHash>,
     is_recording: bool,
     lacks_expectations: bool,
     lacks_read_token: bool,
     /// By root page: the last rowid that SQLite's own rule has chosen.
     native_rowids: BTreeMap<u32, i64>,
+    /// By root page: the lowest and highest id that the running statement has chosen in a virtual table.
+    virtual_rowids: BTreeMap<u32, (i64, i64)>,
     shown_rows: Vec<ShownRow>,
     shown_inserts: BTreeMap<ShortHash, ShownInsert>,
     pub kept_rowids: KeptRowids,
-    /// Describes the next insert.
-    insert_source: InsertSource,
+    /// Describes the next insert, unless no hook reports it.
+    insert_source: Option<InsertSource>,
+    /// Covers the columns of the latest insert into a virtual table, which need not store them.
+    document_hash: u64,
 }
 
 /// What an [`EffectTracker`] has found.
@@ -164,8 +165,13 @@ impl EffectTracker {
     pub fn begin_statement(&mut self, step: &Step<'_>) {
         let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
         self.groups.clear();
+        self.virtual_rowids.clear();
+        (self.insert_source, self.document_hash) = (None, 0);
         let filled_tables = accesses.created_tables.iter().filter(|_| accesses.has_select);
         self.unreported_tables.extend(filled_tables.map(|name| hash_name(name)));
+        if prepared.verb == Verb::Rename {
+            self.rename_created_table(&step.statement.sql);
+        }
         let target = accesses.target.as_ref().filter(|_| prepared.inserts_values_clause);
         self.values_table = target.map(|(_, name)| hash_name(name));
         self.statement_hash =
@@ -191,6 +197,12 @@ impl EffectTracker {
         self.native_rowids.insert(root_page, rowid);
     }
 
+    /// Receives a chosen id. The rows of an R*Tree are reported only after the last one.
+    pub fn add_virtual_rowid(&mut self, root_page: u32, rowid: i64) {
+        let (lowest, highest) = self.virtual_rowids.entry(root_page).or_insert((rowid, rowid));
+        (*lowest, *highest) = (rowid.min(*lowest), rowid.max(*highest));
+    }
+
     fn is_of_values_clause(&self, table: &Table, is_direct: bool) -> bool {
         is_direct && self.values_table.is_some_and(|it| it == hash_name(&table.owner))
     }
@@ -199,9 +211,13 @@ impl EffectTracker {
     pub fn begin_insert(&mut self, table: &Table, is_direct: bool) -> &mut InsertSource {
         let skips_loops = self.is_of_values_clause(table, is_direct).into();
         let has_values_clause = self.values_table.is_some().into();
-        self.insert_source =
-            InsertSource { has_values_clause, skips_loops, ..InsertSource::default() };
-        &mut self.insert_source
+        let source = InsertSource { has_values_clause, skips_loops, ..InsertSource::default() };
+        self.insert_source.insert(source)
+    }
+
+    /// Receives the `columns` of a write to a full-text table, before the inserts that store it.
+    pub fn begin_document(&mut self, columns: &[ValueRef<'_>]) {
+        self.document_hash = columns.iter().fold(0, |hash, value| value.compute_hash(hash));
     }
 
     /// `is_reserved` is set if the new row's id is from the script's allocator, and `ordinal` if this
@@ -234,28 +250,28 @@ impl EffectTracker {
         }
 
         let (rowid, is_direct) = (new.rowid, event.is_direct);
-        let is_assigned =
-            is_reserved.is_some() || self.native_rowids.get(&table.root_page) == Some(&rowid);
+        let is_assigned = is_reserved.is_some()
+            || self.native_rowids.get(&table.root_page) == Some(&rowid)
+            || (self.virtual_rowids.get(&table.root_page))
+                .is_some_and(|(lowest, highest)| (lowest..=highest).contains(&&rowid));
         let has_final_rowid = table.has_rowid && !is_placeholder(rowid);
         if is_reserved == Some(false) {
             self.highest_surplus_rowid = self.highest_surplus_rowid.max(rowid);
         }
         let group = self.groups.entry((table_hash, is_of_values_clause)).or_default();
         group.row_count += 1;
-        let source = std::mem::take(&mut self.insert_source);
+        let is_document = !table.is_ordinary() && self.insert_source.is_some();
+        let value_hash = value_hash ^ if is_document { self.document_hash } else { 0 };
+        let source = self.insert_source.take().unwrap_or_else(|| InsertSource {
+            lacks_keys: (self.values_table != Some(table_hash)).into(),
+            ..InsertSource::default()
+        });
         // All inserts of a statement share one sequence of rowids, so a key alone identifies no row.
         let origin_hash = combine_hashes(source.trigger_hash, source.values_index);
-        let can_repeat = table.is_ordinary() && source.is_from_loop == 0;
-        let repetitions =
-            group.first_rows.iter().filter(|it| can_repeat && it.origin_hash == origin_hash);
-        let key_hash =
-            combine_hashes(key_hash, combine_hashes(origin_hash, repetitions.count() as u64));
+        let key_hash = combine_hashes(key_hash, combine_hashes(origin_hash, source.key_hash));
         let value_hash = if is_of_values_clause { key_hash } else { !value_hash };
-        let source_hash = (source.is_from_loop != 0).then(|| match source.lacks_keys {
-            0 => combine_hashes(key_hash, source.key_hash),
-            _ => value_hash,
-        });
-        let hashes = [source_hash.unwrap_or(value_hash), value_hash];
+        let identity = if source.lacks_keys == 0 { key_hash } else { value_hash };
+        let hashes = [identity, value_hash];
         add_digests(&mut group.digests, hashes);
         group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
         let has_chosen_rowid = has_final_rowid && !is_assigned && table.rowid_alias.is_some();
@@ -283,10 +299,8 @@ impl EffectTracker {
                 rowid,
                 rowid_name: rowid_name.filter(|_| has_final_rowid),
                 random_row,
-                origin_hash,
-                key_hash,
+                identity,
                 value_hash,
-                source_hash,
                 content_hash: (new
                     .values
                     .iter()
@@ -316,18 +330,50 @@ impl EffectTracker {
         name: &str,
         columns: &[String],
         values: &[ValueRef<'_>],
-        is_first: bool,
+        rowid: i64,
     ) {
         let table = hash_name(name);
-        self.unreported_tables.pop_if(|last| is_first && *last == table);
         let seed = u32::from_le_bytes(table).into();
         let identity = values.iter().fold(seed, |hash, value| value.compute_hash(hash));
         let effects = &mut self.tables.entry(table).or_default().effects;
         effects.change_digest = combine_hashes(effects.change_digest, identity);
+        if rowid <= MAX_HASHED_ROW_COUNT as i64 {
+            self.list_created_rowids(table, rowid, rowid, combine_hashes(identity, rowid as u64));
+        }
         self.add_random_row(table, identity, true, || {
             let fields = values.iter().zip(columns).enumerate();
             fields.map(|(index, (value, column))| StoredValue::new(*value, Some(column), index))
         });
+    }
+
+    /// Follows the `row_count` rows that were read from the table `name`. Unless the list `is_complete`,
+    /// the run has no effects, and so confirms no row.
+    pub fn end_created_table(&mut self, name: &str, row_count: i64, is_complete: bool) {
+        let (table, hashed_count) = (hash_name(name), MAX_HASHED_ROW_COUNT as i64);
+        self.unreported_tables.pop_if(|last| is_complete && row_count > 0 && *last == table);
+        if row_count > hashed_count {
+            let digest = self.tables.entry(table).or_default().effects.change_digest;
+            self.list_created_rowids(table, hashed_count + 1, i32::MAX.into(), digest);
+        }
+    }
+
+    fn list_created_rowids(&mut self, table: ShortHash, first: i64, last: i64, hash: u64) {
+        let (name, hashes) = (RowName::CreatedRowids(first, last), [shorten_hash(hash); 2]);
+        self.tables.entry(table).or_default().effects.insert_hashes.push(hashes[0]);
+        let row = ShownRow { name, table, is_direct: true, hashes };
+        self.shown_rows.extend(self.is_recording.then_some(row));
+    }
+
+    /// Moves the rowids of CREATE TABLE AS to the new name of the table that `sql` renames.
+    fn rename_created_table(&mut self, sql: &str) {
+        let tokens = tokenize(sql).filter(|token| token.text != ";");
+        let names = Vec::from_iter(tokens.map(|token| hash_name(&unquote_token(token.text))));
+        let [.., old_name, _, _, new_name] = names[..] else { return };
+        for row in &mut self.shown_rows {
+            if row.table == old_name && matches!(row.name, RowName::CreatedRowids(..)) {
+                row.table = new_name;
+            }
+        }
     }
 
     /// Adds a row that belongs to no [`InsertGroup`], unless it precedes all random numbers.
@@ -361,15 +407,12 @@ impl EffectTracker {
             state.insert_count += group.row_count;
             add_digests(&mut state.insert_digests, group.digests);
             for row in group.first_rows.into_iter().take(hashed_count) {
-                let is_named_by_key = group.row_count == 1 || group.has_reserved_rowid;
-                let first_hash = if is_named_by_key { row.key_hash } else { row.value_hash };
-                let identity = row.source_hash.unwrap_or(first_hash);
-                let hashes = [identity, row.value_hash].map(shorten_hash);
+                let hashes = [row.identity, row.value_hash].map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
                 if let Some(random_row) = row.random_row {
                     let value_hash = (!is_of_values_clause).then_some(row.value_hash);
                     let value_hashes =
-                        self.random_keys.list_row(table, random_row, identity, value_hash);
+                        self.random_keys.list_row(table, random_row, row.identity, value_hash);
                     state.effects.insert_hashes.extend(value_hashes);
                 }
                 let name = row.rowid_name.filter(|_| self.is_recording);

@@ -4,7 +4,7 @@
 //! is random if it contains a part of such a number, or if a run with another seed does not store it.
 //! Its name is valid only if the commit has stored the same value in the same row.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use lazypage_core::script::random_keys::{
     compute_long_bytes_key, iterate_byte_fragments, iterate_digit_fragments,
@@ -22,6 +22,9 @@ const MAX_FRAGMENT_COUNT: usize = 1 << 16;
 
 /// The columns of a row that have a hash of their own. Further ones share the last.
 const MAX_HASHED_COLUMN_COUNT: usize = 32;
+
+/// A longer value is a copy only if it equals an earlier one.
+const MAX_SEARCHED_COPY_BYTES: usize = 256;
 
 /// The fragments of the random numbers so far.
 #[derive(Default)]
@@ -159,6 +162,10 @@ struct ColumnState {
     /// The sums of their hashes with the identity of their row, and with its index.
     digests: [u64; 2],
     has_key: bool,
+    /// Whether one of them is no copy of a value of another table.
+    has_original: bool,
+    /// The [`StoredValue::column`] of the first one. A value of another column counts as an original.
+    name: Option<Option<ShortHash>>,
 }
 
 #[derive(Default)]
@@ -176,6 +183,8 @@ pub struct RandomKeyTracker {
     pub has_drawn_number: bool,
     is_recording: bool,
     fragments: RandomFragments,
+    /// By the hash of a value, or by its random fragment: the first table that has stored it.
+    original_tables: HashMap<u64, ShortHash>,
     tables: BTreeMap<ShortHash, TableState>,
     shown_rows: Vec<ShownRow>,
     unclassified: UnclassifiedValues,
@@ -207,6 +216,23 @@ impl RandomKeyTracker {
             let hashes = [identity, state.row_count].map(|it| combine_hashes(it, hash));
             add_digests(&mut column.digests, hashes);
             column.has_key |= stored.is_key;
+            if self.is_recording {
+                let fragment = match stored.value {
+                    ValueRef::Text(it) | ValueRef::Blob(it)
+                        if it.len() > MAX_SEARCHED_COPY_BYTES =>
+                    {
+                        None
+                    }
+                    value => self.fragments.find_fragment(value).1,
+                };
+                let key = fragment.map_or(hash, u64::from);
+                column.has_original |= self.original_tables.get(&key).is_none_or(|it| *it == table);
+                if self.original_tables.len() < MAX_FRAGMENT_COUNT {
+                    self.original_tables.entry(key).or_insert(table);
+                }
+                let name = stored.column.map(hash_name);
+                column.has_original |= *column.name.get_or_insert(name) != name;
+            }
             content_hash = combine_hashes(content_hash, hash);
         }
         state.content_digest = state.content_digest.wrapping_add(content_hash);
@@ -302,8 +328,9 @@ impl RandomKeyTracker {
         let Some(state) = state else { return Vec::new() };
         for column in state.columns.values() {
             let hashes = [column.digests[0], state.content_digest].map(shorten_hash);
-            let shown =
-                ShownRow { name: RowName::UnlistedRandomKeys, table, is_direct: false, hashes };
+            let copy_name = column.name.flatten().filter(|_| !column.has_original);
+            let name = copy_name.map_or(RowName::UnlistedRandomKeys, RowName::UnlistedCopies);
+            let shown = ShownRow { name, table, is_direct: false, hashes };
             // The whole column is compared with the other run as one value.
             let name = RowName::RandomKey(column.digests[1]);
             self.unclassified.names.insert(name);

@@ -87,6 +87,11 @@ pub enum RowName {
     ShortRandomKey(u64, ShortHash),
     /// A `RandomFragment` that an earlier value has too. Only a write that reads this column names the row.
     CopiedFragment(u32, ShortHash),
+    /// Like `UnlistedRandomKeys`, for copies of earlier values. Only a write that reads this column names them.
+    UnlistedCopies(ShortHash),
+    /// Like `AssignedRowids`, for the rows of CREATE TABLE AS, which are numbered from 1. Only a write that
+    /// accesses their table and has `rowid` or an alias of it in its SQL names them.
+    CreatedRowids(i64, i64),
 }
 
 /// A row that a run on the device has shown, or all rows of a table past the hashed ones.

@@ -6,6 +6,7 @@ mod columns;
 mod decoding;
 mod execution;
 mod inputs;
+mod insert_sources;
 mod nesting;
 mod parents;
 mod permissions;
