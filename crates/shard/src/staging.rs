@@ -6,6 +6,7 @@ use lazypage_core::{
     limits::{
         MAX_CHUNK_BYTES, MAX_CHUNK_COUNT, MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit,
     },
+    script::RowidChanges,
     wire::Chunk,
 };
 use lazypage_layers::{Manifest, StagedLayer};
@@ -166,6 +167,8 @@ impl Shard {
         let batch_size = MAX_INLINE_COMMIT_BYTES / page_size.as_usize();
         let is_inline = changed.len() <= batch_size as u64;
         let (mut remaining, mut chunk_count) = (changed.0.into_iter(), 0);
+        let rowid_changes = RowidChanges::create_for_restore();
+        let change = PageChange { page_count, rowid_changes, ..PageChange::default() };
         loop {
             let indexes: Vec<_> = remaining.by_ref().take(batch_size).collect();
             let versions = source.read_pages(&indexes).await?;
@@ -173,7 +176,7 @@ impl Shard {
                 indexes.into_iter().zip(versions.into_iter().map(|v| v.page)).collect();
             if is_inline {
                 let content = compute_content_digest(page_size, &pages).await?;
-                return Ok(PageChange { page_count, content, pages, ..PageChange::default() });
+                return Ok(PageChange { content, pages, ..change });
             }
             if pages.is_empty() {
                 break;
@@ -183,11 +186,6 @@ impl Shard {
             chunk_count += 1;
         }
         let staged = self.seal_chunks(volume_id, transaction_id, base_lsn, chunk_count).await?;
-        Ok(PageChange {
-            page_count,
-            content: staged.content,
-            staged: Some(staged),
-            ..PageChange::default()
-        })
+        Ok(PageChange { content: staged.content, staged: Some(staged), ..change })
     }
 }

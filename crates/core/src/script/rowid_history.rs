@@ -22,7 +22,8 @@ const MAX_REUSE_COUNT: usize = 128;
 /// The ranges of each kind in a conflict. It leaves one for every table.
 const MAX_REPORTED_RANGE_COUNT: usize = MAX_TABLE_COUNT;
 
-/// A commit lists this many separate ranges of a table's inserts, and merges further ones.
+/// A commit lists this many separate ranges of a table's inserts, and merges further ones. It omits
+/// further ranges of assignments.
 const MAX_INSERT_RANGE_COUNT: usize = 8;
 
 /// Identifies a table. Tables with the same hash share their history, which is safe.
@@ -37,6 +38,9 @@ fn hash_table_name(name: &str) -> TableHash {
 struct Bounds(i64, i64);
 
 impl Bounds {
+    /// Intersects no range, and adds nothing to one.
+    const EMPTY: Self = Self(i64::MAX, i64::MIN);
+
     fn merge(self, other: Option<Self>) -> Self {
         other.map_or(self, |other| Self(self.0.min(other.0), self.1.max(other.1)))
     }
@@ -98,6 +102,11 @@ impl RowidChanges {
         Self { is_known: true, ..Self::default() }
     }
 
+    /// Returns the unknown changes of a restore, which replaces every table and can undo a reuse.
+    pub fn create_for_restore() -> Self {
+        Self { removes_table: true, ..Self::default() }
+    }
+
     /// Adds the name of a created or dropped table, or the new name of a renamed one.
     pub fn add_replaced_table(&mut self, table: &str) {
         if let Some(changes) = self.find_or_add_table(table) {
@@ -107,11 +116,24 @@ impl RowidChanges {
 
     /// Adds a rowid that SQLite's own rule assigned.
     pub fn add_assignment(&mut self, table: &str, rowid: i64) {
-        if let Some(changes) = self.find_or_add_table(table)
-            && changes.assigned.is_none_or(|it| it.1.checked_add(1) == Some(rowid))
-        {
-            changes.assigned = Some(Bounds(rowid, rowid).merge(changes.assigned));
+        let Some(hash) = self.find_or_add_table(table).map(|changes| changes.table) else { return };
+        let has_room = self.tables.len() < MAX_TABLE_COUNT / 2;
+        let can_extend = |it: Bounds| (it.0..=it.1.saturating_add(1)).contains(&rowid);
+        let (assigned, mut range_count) = (Bounds(rowid, rowid), 0);
+        let entries = self.tables.iter_mut().filter(|it| it.table == hash);
+        match entries.inspect(|_| range_count += 1).find(|it| it.assigned.is_none_or(can_extend)) {
+            Some(changes) => changes.assigned = Some(assigned.merge(changes.assigned)),
+            None if has_room && range_count < MAX_INSERT_RANGE_COUNT => {
+                let assigned = Some(assigned);
+                self.tables.push(TableChanges { table: hash, assigned, ..Default::default() })
+            }
+            None => {}
         }
+    }
+
+    /// Marks the inserts and deletes as unknown. The assignments so far stay certain.
+    pub fn mark_unknown(&mut self) {
+        self.is_known = false;
     }
 
     /// Returns whether [`Self::add_assignment`] has listed a rowid.
@@ -187,7 +209,7 @@ impl RowidChanges {
             return self.tables.get_mut(index);
         }
         if !self.is_known || self.tables.len() >= MAX_TABLE_COUNT {
-            *self = Self::default();
+            self.mark_unknown();
             return None;
         }
         self.tables.push(TableChanges { table, ..TableChanges::default() });
@@ -201,15 +223,43 @@ struct TableHistory {
     /// Inserts within `deleted`, each with the LSN of its commit, ascending.
     reuses: Vec<(Lsn, Bounds)>,
     /// Likewise for the latest assignments, without the rowids that a later insert has found free.
+    /// The first entry has LSN 0, which follows no base, and the bounds of all assignments ever.
     #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(Lsn, Bounds)>,
 }
 
 impl TableHistory {
+    const EMPTY: Self =
+        Self { deleted: Bounds::EMPTY, reuses: Vec::new(), assignments: Vec::new() };
+
+    fn add_assignment(&mut self, lsn: Lsn, assigned: Bounds) {
+        match self.assignments.first_mut() {
+            Some((0, bounds)) => *bounds = bounds.merge(Some(assigned)),
+            _ => self.assignments.insert(0, (0, assigned)),
+        }
+        if let Some(reassigned) = assigned.intersect(self.deleted) {
+            self.remove_assignments(reassigned);
+            self.assignments.insert(1, (lsn, reassigned));
+            self.assignments.truncate(1 + MAX_REUSE_COUNT);
+        }
+    }
+
+    /// Assumes that the commit has deleted every assigned rowid. If it `may_restore_rows`, no earlier
+    /// reuse is certain any more.
+    fn apply_unknown_commit(&mut self, may_restore_rows: bool) {
+        self.deleted = self.deleted.merge(self.assignments.first().map(|(_, bounds)| *bounds));
+        if may_restore_rows {
+            self.reuses.clear();
+            self.assignments.retain(|(lsn, _)| *lsn == 0);
+        }
+    }
+
     fn remove_assignments(&mut self, removed: Bounds) {
-        let remainders = (self.assignments.iter())
-            .flat_map(|(lsn, range)| range.subtract(removed).map(|it| (*lsn, it)));
-        self.assignments = remainders.take(MAX_REUSE_COUNT).collect();
+        let remainders = self.assignments.iter().flat_map(|&(lsn, range)| {
+            let parts = range.subtract(removed).filter(move |_| lsn > 0);
+            parts.chain((lsn == 0).then_some(range)).map(move |it| (lsn, it))
+        });
+        self.assignments = remainders.take(1 + MAX_REUSE_COUNT).collect();
     }
 
     fn add_reuse(&mut self, lsn: Lsn, reused: Bounds) {
@@ -269,11 +319,7 @@ impl RowidHistory {
                     .map_or(!self.has_all_slots, |it| lowest <= it)
             });
             if let Some(deleted) = deleted {
-                let history = self.tables.entry(table).or_insert(TableHistory {
-                    deleted,
-                    reuses: Vec::new(),
-                    assignments: Vec::new(),
-                });
+                let history = self.tables.entry(table).or_insert(TableHistory::EMPTY);
                 history.deleted = history.deleted.merge(Some(deleted));
             }
             let Some(history) = self.tables.get_mut(&table) else { continue };
@@ -302,18 +348,22 @@ impl RowidHistory {
                 self.tables.remove(&table);
             }
             self.replacement_lsns.extend(is_replaced.then_some((table, lsn)));
-            if let Some(history) = self.tables.get_mut(&table)
-                && let Some(reassigned) = assigned.and_then(|it| it.intersect(history.deleted))
+            if let Some(assigned) = assigned
+                && (self.tables.len() < MAX_TABLE_COUNT / 2 || self.tables.contains_key(&table))
             {
-                history.remove_assignments(reassigned);
-                history.assignments.insert(0, (lsn, reassigned));
-                history.assignments.truncate(MAX_REUSE_COUNT);
+                self.tables
+                    .entry(table)
+                    .or_insert(TableHistory::EMPTY)
+                    .add_assignment(lsn, assigned);
             }
         }
-        if !changes.is_known || self.tables.len().max(self.replacement_lsns.len()) > MAX_TABLE_COUNT
-        {
+        if self.tables.len().max(self.replacement_lsns.len()) > MAX_TABLE_COUNT {
             (self.floor_lsn, self.unknown_lsn) = (lsn, None);
             (self.tables, self.replacement_lsns) = Default::default();
+        } else if !changes.is_known {
+            (self.floor_lsn, self.unknown_lsn) = (lsn, None);
+            self.replacement_lsns.clear();
+            self.tables.values_mut().for_each(|it| it.apply_unknown_commit(changes.removes_table));
         } else if changes.removes_table {
             self.unknown_lsn.get_or_insert(self.floor_lsn);
             self.floor_lsn = lsn;

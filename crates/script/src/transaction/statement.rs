@@ -159,7 +159,7 @@ impl Transaction {
             .for_each(|name| rowid_changes.add_replaced_table(name));
         match prepared.verb {
             _ if edits_schema => *rowid_changes = RowidChanges::default(),
-            Verb::Vacuum => *rowid_changes = RowidChanges::default(),
+            Verb::Vacuum => rowid_changes.mark_unknown(),
             Verb::Rename => {
                 let name = tokenize(&step.statement.sql).filter(|it| it.text != ";").last();
                 name.inspect(|name| rowid_changes.add_replaced_table(&unquote_token(name.text)));
