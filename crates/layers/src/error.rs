@@ -23,7 +23,7 @@ pub enum LayerError {
     /// The arguments violate a documented precondition.
     #[error("invalid input: {0}")]
     InvalidInput(String),
-    /// The inputs of a compaction are no longer in the manifest. Discard its output.
+    /// The inputs of a compaction are no longer in the manifest. Discard its output, and plan again.
     #[error("the compaction inputs are no longer in the manifest")]
     StaleReplacement,
 }
@@ -42,11 +42,12 @@ impl From<LayerError> for lazypage_core::Error {
     fn from(error: LayerError) -> Self {
         use lazypage_core::ErrorKind;
         let kind = match error {
-            LayerError::ObjectMissing(_) | LayerError::Storage(_) => ErrorKind::Unavailable,
+            LayerError::ObjectMissing(_)
+            | LayerError::Storage(_)
+            | LayerError::StaleReplacement => ErrorKind::Unavailable,
             LayerError::Corrupt(_) => ErrorKind::Corrupt,
             LayerError::UnsupportedVersion { .. } => ErrorKind::UnsupportedVersion,
             LayerError::InvalidInput(_) => ErrorKind::InvalidArgument,
-            LayerError::StaleReplacement => ErrorKind::Internal,
         };
         Self::new(kind, error.to_string())
     }

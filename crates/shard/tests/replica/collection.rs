@@ -8,11 +8,12 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use lazypage_core::{ErrorKind::*, TransactionId};
 use lazypage_layers::ObjectId;
 use lazypage_shard::{ShardConfig, WallClock};
 use object_store::ObjectStoreExt;
+use tokio::{task::unconstrained, time::timeout};
 
 use crate::support::*;
 
@@ -411,4 +412,37 @@ async fn a_requested_collection_rewrites_a_base_only_if_enough_distinct_pages_ar
         assert_eq!(written_bytes > BASE_BYTES / 2, is_rewrite_expected, "{written_bytes} bytes");
         model.verify_snapshot(&shard, model.get_lsn()).await.unwrap();
     }
+}
+
+/// The cancelled call has proposed its compaction, which is applied after the other call has planned.
+#[tokio::test(start_paused = true)]
+async fn a_collection_that_overlaps_a_cancelled_one_can_be_repeated() {
+    let config = ShardConfig {
+        idle_delay: Duration::from_millis(20),
+        compaction_pause_file: Some(std::env::temp_dir()),
+        ..create_short_retention_config()
+    };
+    let cluster = TestShard::start(config).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    for _ in 0..2 {
+        model.commit_pages(&shard, 8, 0..8).await;
+    }
+    sleep_seconds(2).await;
+    let [mut first, mut second] = [(); 2].map(|()| Box::pin(shard.collect_garbage_now(model.id)));
+    let stored_bytes = cluster.store.count_layer_bytes().await;
+    while cluster.store.count_layer_bytes().await <= stored_bytes {
+        assert!(futures::poll!(&mut first).is_pending());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let step = Duration::from_millis(20);
+    timeout(step, &mut second).await.unwrap_err();
+    tokio::time::sleep(step).await;
+    // No other task runs during these polls, so neither proposal is applied.
+    (0..100).for_each(|_| assert!(unconstrained(&mut first).now_or_never().is_none()));
+    drop(first);
+    (0..100).for_each(|_| assert!(unconstrained(&mut second).now_or_never().is_none()));
+    assert_error(second.await, Unavailable);
+    shard.collect_garbage_now(model.id).await.unwrap();
+    model.verify_snapshot(&shard, 2).await.unwrap();
 }
