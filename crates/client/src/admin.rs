@@ -25,6 +25,9 @@ use lazypage_replica::Backoff;
 pub use pages::ChangeSummary;
 pub use transfer::Progress;
 
+/// A repetition receives the same pages again, so only this many attempts restart the timeout.
+const MAX_PARTIAL_REPLY_COUNT: u32 = 16;
+
 /// A handle for stateless calls. Cloning it shares the transport.
 #[derive(Clone)]
 pub struct Admin {
@@ -48,17 +51,26 @@ impl Admin {
     }
 
     /// Sends `request` and returns its whole reply. A transient failure is retried with backoff
-    /// until the timeout; every request is idempotent.
+    /// until the timeout, which each frame of pages restarts; every request is idempotent.
     fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
         let token = self.client.as_ref().map(|client| client.get_token().to_string());
         let mut envelope = Envelope { token: token.unwrap_or_else(|| self.token.clone()), request };
         let mut refreshing_client = self.client.as_ref();
         let mut deadline = self.transport.sleep(self.timeout);
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut partial_reply_count) = (Backoff::default(), 0);
         loop {
             let options = CallOptions { is_bulk, ..CallOptions::new(self.timeout) };
             let frames = block_on_stream(self.transport.start_call(envelope.clone(), options));
+            let mut has_pages = false;
+            let frames = frames.inspect(|frame| {
+                if matches!(frame, Ok(Frame::Pages(_)))
+                    && partial_reply_count < MAX_PARTIAL_REPLY_COUNT
+                {
+                    (has_pages, deadline) = (true, self.transport.sleep(self.timeout));
+                }
+            });
             let result = frames.map(|frame| frame.and_then(reject_undecided)).collect();
+            partial_reply_count += u32::from(has_pages);
             let error: Error = match result {
                 Err(error) if ErrorKind::is_transient(error.kind) => error,
                 Err(error) if error.kind == ErrorKind::TokenExpired => {
@@ -72,6 +84,10 @@ impl Admin {
                 }
                 result => return result,
             };
+            // This answer may follow an upload that took longer than the timeout.
+            if error.kind == ErrorKind::Overloaded && backoff.get_failure_count() == 0 {
+                deadline = self.transport.sleep(self.timeout);
+            }
             let delay = self.transport.sleep(backoff.choose_delay(&error, rand::random()));
             if let Either::Left(_) = block_on(select(&mut deadline, delay)) {
                 return Err(error);

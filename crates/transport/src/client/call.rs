@@ -26,6 +26,8 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const UNACKNOWLEDGED_MARGIN: Duration = Duration::from_millis(300);
 /// The same, for a request that the node has received and not answered.
 const UNANSWERED_MARGIN: Duration = Duration::from_secs(1);
+/// A repetition starts from the beginning, so the progress of only this many failed attempts counts.
+const MAX_EXTENSION_COUNT: u32 = 16;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After `Done`, how long the end of the stream is awaited, which avoids cancelling the stream.
@@ -77,6 +79,9 @@ struct Call {
 
 struct CallState {
     progress_time: Instant,
+    /// The time for which failed attempts were making progress, and the number of those attempts.
+    extension: Duration,
+    extension_count: u32,
     /// The targets tried in this round, in order.
     attempted_targets: Vec<Target>,
     /// The targets that have the request, on a connection that seems alive.
@@ -114,6 +119,8 @@ struct Attempt {
     decoder: FrameDecoder,
     is_uploaded: bool,
     has_partial_frame: bool,
+    /// When the upload, the node's work or a frame last advanced.
+    advance_time: Instant,
     /// The endpoint that a `Route` frame has named.
     leader_index: Option<usize>,
 }
@@ -127,6 +134,8 @@ impl Call {
     ) -> Self {
         let state = CallState {
             progress_time: Instant::now(),
+            extension: Duration::ZERO,
+            extension_count: 0,
             attempted_targets: Vec::new(),
             active_targets: Vec::new(),
             last_error: None,
@@ -158,6 +167,7 @@ impl Call {
                     frame_sender.send(frame).await.map_err(|_| error!(Unavailable, "cancelled"))?
                 }
             }
+            attempt.advance_time = Instant::now();
             let next_frame = self.enforce_timeout(self.read_frame(&mut attempt, false)).await;
             frame = next_frame.map_err(|error| self.pool.add_target(attempt.target, error))?;
         }
@@ -199,6 +209,15 @@ impl Call {
         self.state.lock().progress_time = Instant::now();
     }
 
+    /// Excludes the `duration` for which a failed attempt was making progress from the timeout.
+    fn extend_timeout(&self, duration: Duration) {
+        let mut state = self.state.lock();
+        if !duration.is_zero() && state.extension_count < MAX_EXTENSION_COUNT {
+            state.extension += duration;
+            state.extension_count += 1;
+        }
+    }
+
     fn record_error(&self, error: &Error) {
         let last_error = &mut self.state.lock().last_error;
         if last_error.as_ref().is_none_or(|last_error| last_error.kind.is_transient()) {
@@ -209,6 +228,9 @@ impl Call {
     /// Returns the first attempt that yields a frame other than a transient error, with that frame.
     async fn find_answer(&self) -> Result<(Attempt, Frame)> {
         let start_time = Instant::now();
+        let has_timed_out = || {
+            start_time.elapsed().saturating_sub(self.state.lock().extension) >= self.options.timeout
+        };
         let mut attempts = FuturesUnordered::new();
         let mut acquisition = Some(self.acquire_connection(Duration::ZERO).boxed());
         let (mut retry_delay, mut is_overdue) = (MIN_RETRY_DELAY, false);
@@ -219,7 +241,7 @@ impl Call {
                     Err(Error { kind: ErrorKind::Unavailable, .. }) => {
                         // A failed attempt is not progress, or nodes that refuse every request
                         // would keep the call alive without end.
-                        if start_time.elapsed() >= self.options.timeout {
+                        if has_timed_out() {
                             if attempts.is_empty() {
                                 return result;
                             }
@@ -237,7 +259,7 @@ impl Call {
                         if error.kind == ErrorKind::Unavailable && !attempts.is_empty() =>
                     {
                         self.request.forbid_first_flight();
-                        if start_time.elapsed() >= self.options.timeout {
+                        if has_timed_out() {
                             (acquisition, is_overdue) = (None, true);
                         }
                     }
@@ -295,7 +317,7 @@ impl Call {
         connection: SharedConnection,
     ) -> Result<(Attempt, Frame)> {
         let events = connection.start_request(&self.request).fuse().boxed();
-        let decoder = FrameDecoder::default();
+        let (decoder, start_time) = (FrameDecoder::default(), Instant::now());
         let mut attempt = Attempt {
             target,
             connection,
@@ -303,6 +325,7 @@ impl Call {
             decoder,
             is_uploaded: false,
             has_partial_frame: false,
+            advance_time: start_time,
             leader_index: None,
         };
         let error = match self.read_frame(&mut attempt, !self.options.is_bulk).await {
@@ -329,6 +352,7 @@ impl Call {
             }
         };
         self.state.lock().active_targets.retain(|active| *active != target);
+        self.extend_timeout(attempt.advance_time - start_time);
         let error = self.pool.add_target(target, error);
         self.record_error(&error);
         Err(error)
@@ -338,7 +362,6 @@ impl Call {
     /// if the attempt stalls. A `KeepAlive` defers the timeout but not the hedge, since a node that
     /// is cut off from its peers still sends them. A `Progress` defers both.
     async fn read_frame(&self, attempt: &mut Attempt, mut may_hedge: bool) -> Result<Frame> {
-        let mut advance_time = Instant::now();
         let mut received_bytes = attempt.connection.get_received_bytes();
         loop {
             while let Some(frame) = attempt.decoder.take_frame()? {
@@ -349,16 +372,16 @@ impl Call {
                             self.pool.record_routing_hint(attempt.target, volume, &endpoint);
                     }
                     (Frame::Route { .. } | Frame::KeepAlive, _) => {}
-                    (Frame::Progress, _) => advance_time = Instant::now(),
+                    (Frame::Progress, _) => attempt.advance_time = Instant::now(),
                     (frame, _) => return Ok(frame),
                 }
             }
             if std::mem::take(&mut attempt.has_partial_frame) {
-                advance_time = Instant::now();
+                attempt.advance_time = Instant::now();
             }
             let margin =
                 if attempt.is_uploaded { UNANSWERED_MARGIN } else { UNACKNOWLEDGED_MARGIN };
-            let stall_time = advance_time + 2 * attempt.connection.get_rtt() + margin;
+            let stall_time = attempt.advance_time + 2 * attempt.connection.get_rtt() + margin;
             let event = if may_hedge || !attempt.is_uploaded {
                 let check_time =
                     stall_time.min(Instant::now() + self.options.timeout.min(margin) / 2);
@@ -394,7 +417,7 @@ impl Call {
                     );
                     if !attempt.is_uploaded && received_bytes > previous_bytes {
                         self.record_progress();
-                        advance_time = Instant::now();
+                        attempt.advance_time = Instant::now();
                     } else if may_hedge && Instant::now() >= stall_time {
                         may_hedge = false;
                         if !attempt.is_uploaded {
