@@ -60,6 +60,8 @@ pub(super) struct ConnectionState {
     /// The delay that the server has asked for with its refusal.
     retry_delay: Option<Duration>,
     pub received_bytes: u64,
+    /// The bytes that were read from all streams.
+    pub read_stream_bytes: u64,
     pub receive_time: Option<Instant>,
     /// The checksum of the latest datagram, whose copy usually follows it.
     latest_checksum: u64,
@@ -95,6 +97,7 @@ impl QuicConnection {
             is_established: false,
             is_http3: false,
             has_stalled: false,
+            read_stream_bytes: 0,
             early_datagrams: Vec::new(),
             early_stream: None,
             retry_delay: None,

@@ -13,6 +13,9 @@ use super::connection::ConnectionState;
 
 /// One read returns at most about this much.
 const MAX_READ_BYTES: usize = 256 << 10;
+/// Occasional small requests do not keep an abandoned upload in memory.
+#[cfg(feature = "server")]
+const MIN_PROGRESS_BYTES: u64 = 64 << 10;
 
 /// Dropping a stream cancels both directions, except data that `write_chunks` has finished.
 pub(crate) struct QuicStream {
@@ -119,6 +122,7 @@ impl QuicStream {
                     Err(error) => return Some(Err(error)),
                 }
             }
+            state.read_stream_bytes += data.len() as u64;
             let is_acknowledged =
                 state.streams.get(&id).is_some_and(|stream| stream.is_send_complete);
             if !data.is_empty() {
@@ -134,6 +138,22 @@ impl QuicStream {
         self.has_reached_end = has_reached_end;
         self.has_reported_acknowledgement |= matches!(input, StreamInput::Acknowledged);
         Ok(input)
+    }
+
+    /// Like [`Self::read_input`], but fails after a `timeout` in which no upload has advanced. A
+    /// peer may send all of its other streams before a retransmission on this one.
+    #[cfg(feature = "server")]
+    pub async fn read_input_with_timeout(
+        &mut self,
+        timeout: std::time::Duration,
+    ) -> io::Result<StreamInput> {
+        loop {
+            let min_bytes = self.connection.state.lock().read_stream_bytes + MIN_PROGRESS_BYTES;
+            match tokio::time::timeout(timeout, self.read_input()).await {
+                Err(_) if self.connection.state.lock().read_stream_bytes >= min_bytes => {}
+                result => return result?,
+            }
+        }
     }
 
     /// Completes when the peer has cancelled the stream, or the connection has failed.

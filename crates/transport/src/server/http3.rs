@@ -15,7 +15,6 @@ use hyper::http::{request, uri::Authority};
 use hyper::{Request, Response};
 use lazypage_core::{Result, bail, error};
 use quinn_proto::{VarInt, coding::Codec};
-use tokio::time::timeout;
 
 use super::RequestContext;
 use super::https::{ResponseBody, route_request};
@@ -49,8 +48,8 @@ impl FrameReader<'_> {
     /// Appends to `input`. Returns `false` at the end of the stream.
     async fn receive_input(&mut self) -> Result<bool> {
         loop {
-            let input = timeout(UPLOAD_TIMEOUT, self.stream.read_input()).await;
-            match input.map_err(build_upload_error)?.map_err(build_upload_error)? {
+            let input = self.stream.read_input_with_timeout(UPLOAD_TIMEOUT).await;
+            match input.map_err(build_upload_error)? {
                 StreamInput::Data(data) => self.input.extend_from_slice(&data),
                 StreamInput::Acknowledged => continue,
                 StreamInput::End => return Ok(false),

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use lazypage_core::{Result, bail};
 use quinn_proto::{Incoming, ServerConfig};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
 
 use super::request::{
     FRAME_QUEUE_LENGTH, RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error,
@@ -168,8 +167,7 @@ async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Resu
     let mut buffer = RequestBuffer::default();
     let mut has_flags = false;
     loop {
-        let input =
-            timeout(UPLOAD_TIMEOUT, stream.read_input()).await.map_err(build_upload_error)?;
+        let input = stream.read_input_with_timeout(UPLOAD_TIMEOUT).await;
         let data = match input.map_err(build_upload_error)? {
             StreamInput::Data(data) => data,
             StreamInput::Acknowledged => continue,
