@@ -33,6 +33,10 @@ const MAX_WARM_UP_COUNT: u32 = 8;
 /// the maximum, which exceeds a device's reservation, so that a series of those cannot starve it.
 const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(4);
+/// While a script's pages are staged, a probe tells slow storage from one that accepts no put.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe may take this long, plus twice the duration of the one before the turn.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// Only the owner of the turn stages a script's pages, so each upload can replace an interrupted one.
 const UPLOAD_ID: TransactionId = TransactionId(*b"lazypage-scripts");
@@ -46,6 +50,10 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
     max_dirty_bytes: 64 << 30,
     max_temporary_bytes: 128 << 30,
 };
+
+fn describe_staging_failure(cause: Error) -> Error {
+    error!(Unavailable, "cannot stage the script's pages: {cause}")
+}
 
 impl Writer<'_> {
     /// Returns `Decided`, `Superseded` or `NeedsRecording`. After an error the write is undecided.
@@ -152,6 +160,33 @@ impl Writer<'_> {
         }
     }
 
+    /// Waits until object storage accepts a put, and returns the duration of that.
+    async fn probe_storage(&self) -> Result<Duration> {
+        let start_time = tokio::time::Instant::now();
+        tokio::select! {
+            biased;
+            result = self.context.shard.put_probe_object() => result.map_err(describe_staging_failure)?,
+            error = self.wait_for_storage_outage() => return Err(error),
+        }
+        Ok(start_time.elapsed())
+    }
+
+    async fn wait_for_failed_probe(&self, timeout: Duration) -> Error {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            match tokio::time::timeout(timeout, self.probe_storage()).await {
+                Ok(Ok(_)) => {}
+                Ok(Err(error)) => return error,
+                Err(_) => {
+                    return error!(
+                        Unavailable,
+                        "cannot stage the script's pages: a put of one byte took over {timeout:.1?}"
+                    );
+                }
+            }
+        }
+    }
+
     async fn submit_long_script(
         &self,
         submission: Submission,
@@ -178,6 +213,13 @@ impl Writer<'_> {
                 Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => None,
                 result => Some(result?),
             };
+        }
+        let mut probe_timeout = PROBE_TIMEOUT;
+        if let Some(Ok(ScriptOutput { changes: Some(Changes { has_more: true, .. }), .. })) = result
+        {
+            // During an outage the script waits here, without the turn.
+            let probe = Box::pin(self.probe_storage());
+            probe_timeout += 2 * self.context.wait_with_progress(probe, || true).await?;
         }
         let mut hold_time = *WORKER_HOLD_TIMES.start();
         let mut turn = loop {
@@ -227,7 +269,7 @@ impl Writer<'_> {
                     biased;
                     change = self.context.wait_with_progress(stage, || true) => change?,
                     // The other writers need the turn, and no object storage.
-                    error = self.wait_for_storage_outage(), if !is_migration => return Err(error),
+                    error = self.wait_for_failed_probe(probe_timeout), if !is_migration => return Err(error),
                 };
                 turn.propose_commit(change, PageList::new(), rows)
             }
@@ -268,9 +310,7 @@ impl Writer<'_> {
             let chunk_count = uploads.try_fold(0, async |count, ()| Ok(count + 1)).await?;
             shard.seal_chunks(volume_id, transaction_id, base_lsn, chunk_count).await
         };
-        let describe =
-            |cause: Error| error!(Unavailable, "cannot stage the script's pages: {cause}");
-        let staged = upload.await.map_err(describe)?;
+        let staged = upload.await.map_err(describe_staging_failure)?;
         let content = staged.get_content_digest();
         if content != *expected_content.lock() {
             bail!(Unavailable, "another upload has replaced a chunk of the script's pages");

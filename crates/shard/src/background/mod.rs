@@ -122,6 +122,13 @@ impl Shard {
         self.background.requested_checkpoint.run_step(step).await
     }
 
+    /// Stores an object of one byte, which the sweep deletes.
+    pub async fn put_probe_object(&self) -> Result<()> {
+        let names = self.reserve_names().await?;
+        self.layer_store.write_plain_object(vec![0].into(), &names).await?;
+        Ok(())
+    }
+
     /// Returns the lasting failures of this replica's use of object storage.
     pub fn list_storage_faults(&self) -> Vec<StorageFault> {
         let describe_fault = |step: &str, error: Error, blocks_readiness| StorageFault {
