@@ -115,7 +115,10 @@ impl Writer<'_> {
                     }
                 }
                 TurnResult::Interrupted(interruption, _) => return Err(interruption.into()),
-                turn_result => return Ok(Some(turn_result)),
+                turn_result => {
+                    penalties.record_complete_run(owner, &run.script, Instant::now());
+                    return Ok(Some(turn_result));
+                }
             }
         }
         Ok(None)

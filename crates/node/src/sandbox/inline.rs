@@ -177,7 +177,7 @@ impl InlineRunner {
         let result = loop {
             let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(&message)
             else {
-                self.cpu_time = FATAL_CPU_TIME;
+                self.cpu_time = if worker.was_killed() { Duration::ZERO } else { FATAL_CPU_TIME };
                 return Err(Interruption::LimitReached);
             };
             interruption = interruption.or(pages.trace_pages(&read_indexes).err());

@@ -5,7 +5,7 @@
 use std::{
     collections::VecDeque,
     io::{BufReader, Write},
-    os::unix::net::UnixStream,
+    os::unix::{net::UnixStream, process::ExitStatusExt},
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -15,6 +15,7 @@ use std::{
 
 use lazypage_core::{Result, VolumeId};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::process::Child;
 
 use super::{
@@ -110,6 +111,26 @@ impl InlineWorker {
         self.socket.get_mut().write_all(&encode_message(message).ok()?).ok()?;
         decode_message(&read_body(&mut self.socket, MAX_REPLY_BYTES).ok()?).ok()
     }
+
+    /// After a failed exchange, returns whether a signal that no script can cause has ended the process.
+    pub fn was_killed(&mut self) -> bool {
+        // A hang-up is reported without being requested.
+        let mut sockets = [PollFd::new(self.socket.get_ref(), PollFlags::empty())];
+        if poll(&mut sockets, Some(&Timespec::default())) != Ok(1) {
+            return false;
+        }
+        // The kernel closes the socket just before it reports the exit.
+        for _ in 0..SOCKET_TIMEOUT.as_millis() {
+            match self.process.try_wait() {
+                Ok(Some(status)) => {
+                    return matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+                }
+                Ok(None) => std::thread::sleep(Duration::from_millis(1)),
+                Err(_) => break,
+            }
+        }
+        false
+    }
 }
 
 /// Drops the workers that have died or been idle for long, and keeps one ready.
@@ -123,5 +144,29 @@ pub fn maintain_inline_workers() {
         drop(workers);
         // The next script reports a failure.
         _ = InlineWorker::start().map(InlineWorker::release);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn kill_is_distinguished_from_the_signals_of_a_script() {
+        for (signal, expected) in [("KILL", true), ("PROF", false)] {
+            let (socket, worker_socket) = UnixStream::pair().unwrap();
+            let process = tokio::process::Command::new("sh")
+                .args(["-c", &format!("kill -{signal} $$")])
+                .stdin(OwnedFd::from(worker_socket))
+                .spawn()
+                .unwrap();
+            let (kept_connections, recent_volumes) = Default::default();
+            let socket = BufReader::new(socket);
+            let mut worker = InlineWorker { process, socket, kept_connections, recent_volumes };
+            assert!(worker.exchange_message(&NodeMessage::ReadMorePages).is_none());
+            assert_eq!(worker.was_killed(), expected, "{signal}");
+        }
     }
 }

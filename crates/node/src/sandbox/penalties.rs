@@ -18,6 +18,8 @@ const REPAYMENT_FACTOR: u32 = 100;
 const MAX_DEBT: Duration = Duration::from_secs(2);
 /// One attempt counts as at most this, so that only repeated waste excludes a key.
 const MAX_CHARGED_TIME: Duration = Duration::from_millis(15);
+/// A complete inline run repays this much of its text's debt, so a text that rarely fails stays inline.
+const REPAYMENT_PER_RUN: Duration = Duration::from_millis(100);
 const CAPACITY: usize = 16_384;
 
 /// The debts of a node's devices and SQL texts.
@@ -57,6 +59,22 @@ impl Penalties {
                 .all(|key| is_tolerated(self.repayment_times.get(key)))
     }
 
+    /// Records that `script` has run inline to its end.
+    pub fn record_complete_run(
+        &self,
+        (volume_id, device): (VolumeId, &str),
+        script: &Script,
+        now: Instant,
+    ) {
+        if self.latest_repayment_time.read().is_some_and(|time| time > now)
+            && let [text_key, _] = self.compute_keys(volume_id, device, script)
+            && let Some(time) = self.repayment_times.get(&text_key).filter(|time| *time > now)
+        {
+            self.repayment_times
+                .insert(text_key, now + (time - now).saturating_sub(REPAYMENT_PER_RUN));
+        }
+    }
+
     /// Records that an inline attempt of `script` has wasted `duration`.
     pub fn charge_time(
         &self,
@@ -80,6 +98,19 @@ mod tests {
     use lazypage_core::script::Statement;
 
     use super::*;
+
+    #[test]
+    fn rare_waste_of_a_frequent_text_excludes_only_its_device() {
+        let (penalties, now, volume) = (Penalties::default(), Instant::now(), VolumeId([1; 16]));
+        let script = Script { statements: vec![Statement::new("frequent")], ..Script::default() };
+        for _ in 0..3 {
+            penalties.charge_time((volume, "a"), &script, Duration::from_secs(9), now);
+            assert!(penalties.permits_attempt((volume, "b"), &script, now));
+            (0..15).for_each(|_| penalties.record_complete_run((volume, "b"), &script, now));
+        }
+        (0..100).for_each(|_| penalties.record_complete_run((volume, "a"), &script, now));
+        assert!(!penalties.permits_attempt((volume, "a"), &script, now));
+    }
 
     #[test]
     fn repeated_waste_excludes_its_device_and_its_sql_until_it_is_repaid() {

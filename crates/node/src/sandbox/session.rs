@@ -133,6 +133,9 @@ impl<'a> SqlSession<'a> {
                 }
                 Err(Interruption::LimitReached) => break,
                 result => {
+                    if result.is_ok() {
+                        penalties.record_complete_run(owner, script, Instant::now());
+                    }
                     if duration > TIME_SLICE {
                         tokio::task::yield_now().await;
                     }
