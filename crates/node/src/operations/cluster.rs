@@ -154,6 +154,10 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
             Ok(())
         }
         ClusterOperation::RevokeDevice { transaction_id, device } => {
+            // A leader grants the device further leases until it knows of the revocation.
+            if !node.topology.is_device_revoked(device) {
+                revocations::refresh_topology(node).await?;
+            }
             shard.revoke_device_leases(*transaction_id, device).await
         }
         ClusterOperation::ListDeletedVolumes => {

@@ -163,6 +163,10 @@ pub async fn run_exchange(
         let request = LeaseRequest { device, lease_id, released, slot_owner, is_replayable };
         shard.request_lease(volume_id, request)
     });
+    // A revocation during this request may have released the device's leases before that one.
+    if context.node.topology.is_device_revoked(device) {
+        released_leases.extend(sync.as_ref().map(|sync| sync.lease_id));
+    }
     let release = start_release(context, volume_id, released_leases);
     send_outcomes(context, decisions, &mut recordings).await?;
     release.await.transpose()?;
