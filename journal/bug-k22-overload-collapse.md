@@ -1,6 +1,6 @@
 # K22: overload collapses
 
-Status: open. It is reproduced, and an attempt in the model failed
+Status: partly fixed. The collapse from a lack of CPU is reproduced, and an attempt in the model failed
 
 Found by the developers' load runs ([overload.md](overload.md)): at twice the morning's load there are fewer commits
 than at normal load.
@@ -33,10 +33,14 @@ The first fits a lack of CPU. The second is a fault of logic: two failed inline 
 for all devices, and its writes then take turns in the slower pool.
 
 **Attempt.** Each complete inline run repaid 100 ms of its text's debt. At 150 commits/s and the same kills, 325 scripts
-went to the pool instead of 567, in one run each, and both recovered within 3 s. The text was still excluded, so the change
-was dropped. Not tried: charging nothing for a worker that another cause has ended.
+went to the pool instead of 567, in one run each, and both recovered within 3 s. The text was still excluded.
+
+**Fix of that fault.** The repayment is kept, and a worker that SIGKILL or SIGTERM has ended costs its script nothing. With six kills in 62
+writes, 6 scripts went to the pool in each of three rounds, against 46 to 68. Two expensive runs of a text with fewer than ten
+complete ones between them can still exclude it. The tests are `rare_waste_of_a_frequent_text_excludes_only_its_device` and
+`kill_is_distinguished_from_the_signals_of_a_script`.
 
 The load tool's warm-up now repeats a sync that gets `Overloaded`.
 
-**Test.** Only `node_recovers_at_a_base_load_of_70_percent`, which is expected to fail. The collapse of real processes has
+**Test of the rest.** Only `node_recovers_at_a_base_load_of_70_percent`, which is expected to fail. The collapse of real processes has
 no deterministic test.

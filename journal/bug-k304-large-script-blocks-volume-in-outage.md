@@ -1,6 +1,6 @@
 # K304: a large script stalls its volume during a storage outage
 
-Status: partly fixed. If only puts fail, other commits still wait until a flush or checkpoint has failed. No attempt was made at that
+Status: fixed
 
 **Found by** a model tester of the core.
 
@@ -8,7 +8,11 @@ Status: partly fixed. If only puts fail, other commits still wait until a flush 
 
 **Cause.** The script stages its pages while it holds the volume's turn, and the put was retried until its sender gave up.
 
-**Fix.** Staging ends with `Unavailable` once the shard reports a lasting storage fault. Other commits wait only until that is
-detected: about 8 s if reads fail too, and otherwise until a flush or checkpoint has failed. A reserved migration keeps waiting.
+**Fix.** Before such a script takes the turn, it puts an object of one byte, so in an outage it waits without the turn. While it stages,
+it repeats that probe every 2 s, and ends with `Unavailable` if one takes over 5 s plus twice the first one's time. A reserved migration keeps waiting.
 
-**Test.** `known/k304_large_script_blocks_volume_in_outage`. `known/k304_only_puts_fail` shows what remains.
+An earlier fix only watched the shard's storage faults. If only puts failed, those appeared after a minute.
+
+**Cost.** At least one more put for each script that changes over 4 MiB. An outage that begins during the staging delays other commits by about 7 s.
+
+**Tests.** `known/k304_large_script_blocks_volume_in_outage`, `known/k304_only_puts_fail`, `known/k304_storage_changes_during_staging`.
