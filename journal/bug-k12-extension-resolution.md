@@ -66,4 +66,4 @@ within a step. If the application has replaced that handler, which a query at th
 The handler runs in every query; its effect on speed was not measured. By SQLite's source, a later version than 3.40 keeps a statement's
 previous row during a step, so a handle that FTS5 opens after the first row counts too. better-sqlite3 omits the callback, and has no blob handles.
 
-The tests are `known/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`.
+The tests are `known/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`. `known/k12_host_without_progress_handler` shows what remains.

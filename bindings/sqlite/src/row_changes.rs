@@ -26,6 +26,7 @@ mod script;
 mod slots;
 mod table;
 mod triggers;
+mod unique_values;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,6 +47,7 @@ use self::rowids::{SEQUENCE_TABLE, check_autoincrement_counters, may_get_rowid_f
 use self::schema::Schema;
 use self::script::build_script;
 use self::table::{COLUMNS_SQL, Table};
+use self::unique_values::UpdateStrategy;
 use crate::row_log::{LoggedStatement, TransactionLog};
 use crate::words::Names;
 use crate::write_statement::WriteStatement;
@@ -163,17 +165,27 @@ impl ChangedRecords {
             changes.old_records.extend_from_slice(&records);
             changes.new_records.extend(records);
         }
-        let mut reads = Reads::collect_reads(commit, &runs, hidden_writes)?;
-        let script = build_script(commit, &tables, &counters, (&runs, &events), &mut reads)?;
-        if !reads.final_queries.is_empty() {
-            let mut script = Script { based_on: reads.build_token()?, ..script.clone() };
-            script.statements.extend_from_slice(&reads.final_queries);
-            match record_script(script) {
-                Ok(recorded) => return Ok(recorded),
-                Err(_) => reads.remove_final_queries(),
+        let mut record_with = |strategy| {
+            let mut reads = Reads::collect_reads(commit, &runs, hidden_writes.clone())?;
+            let script =
+                build_script(commit, &tables, &counters, (&runs, &events), &mut reads, strategy)?;
+            if !reads.final_queries.is_empty() {
+                let mut script = Script { based_on: reads.build_token()?, ..script.clone() };
+                script.statements.extend_from_slice(&reads.final_queries);
+                match record_script(script) {
+                    Ok(recorded) => return Ok(recorded),
+                    Err(_) => reads.remove_final_queries(),
+                }
+            }
+            record_script(Script { based_on: reads.build_token()?, ..script })
+        };
+        let mut result = record_with(UpdateStrategy::KeyOrder);
+        for strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
+            if result.as_ref().is_err_and(|it| it.message.contains("UNIQUE constraint failed")) {
+                result = record_with(strategy);
             }
         }
-        record_script(Script { based_on: reads.build_token()?, ..script })
+        result
     }
 
     /// Returns the tables that have changed or that `runs` write, and the new rows of [`SEQUENCE_TABLE`].

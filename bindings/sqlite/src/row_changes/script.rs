@@ -21,6 +21,7 @@ use super::table::{ASSIGNED_ROWID_MARK, RowStatements};
 use super::triggers::{
     build_trigger_guard, get_keyword, is_fired_by, iterate_change_kinds, split_trigger,
 };
+use super::unique_values::{UpdateStrategy, build_temporary_records, sort_by_last_event};
 use super::{Commit, WrittenTable};
 use crate::write_statement::WriteStatement;
 
@@ -99,14 +100,25 @@ pub fn build_script(
     counters: &[Record],
     (runs, events): (&[StatementRun], &EventsByRow),
     reads: &mut Reads,
+    strategy: UpdateStrategy,
 ) -> Result<Script> {
     let Commit { replica, log, .. } = *commit;
     let assumed_events = Vec::from_iter(tables.iter().map(|(table, _)| {
         let runs = runs.iter().filter(|run| run.has_target(&table.name) && run.lacks_events());
         RowEvents::assume_runs(runs.collect()).filter(|_| log.is_complete)
     }));
-    let all_deltas: Vec<_> =
+    let mut all_deltas: Vec<_> =
         tables.iter().map(|(table, changes)| RowDeltas::new(table, changes, events)).collect();
+    let mut temporary_records = BTreeMap::new();
+    for ((table, _), deltas) in tables.iter().zip(&mut all_deltas) {
+        if strategy != UpdateStrategy::KeyOrder {
+            sort_by_last_event(table, &mut deltas.updated, (runs, events));
+        }
+        if strategy == UpdateStrategy::TemporaryValues && deltas.updated.len() > 1 {
+            let records = build_temporary_records(commit, table, &deltas.updated)?;
+            temporary_records.insert(&*table.name, records);
+        }
+    }
     let mut change_kinds = Vec::new();
     for (((table, _), deltas), assumed) in tables.iter().zip(&all_deltas).zip(&assumed_events) {
         let all_events = deltas.updated.iter().filter_map(|row| row.events.or(assumed.as_ref()));
@@ -117,6 +129,8 @@ pub fn build_script(
     }
     let mut merged_kinds = list_merged_change_kinds(runs);
     merged_kinds.retain(|it| commit.schema.find_table(it.0).is_some());
+    // A new trigger must not see a temporary value.
+    merged_kinds.extend(temporary_records.keys().map(|name| (*name, "UPDATE")));
     change_kinds.extend(&merged_kinds);
     add_trigger_reads(commit, &change_kinds, runs, reads)?;
     let count_replayed =
@@ -161,7 +175,13 @@ pub fn build_script(
         };
         let read_names = reads.row_columns.get(&*table.name);
         let mut written_rows = WrittenRows { table, deltas, assigned_names: Vec::new() };
-        for row in &deltas.updated {
+        let temporary_records = temporary_records.get(&*table.name).map_or(&[][..], Vec::as_slice);
+        for (row, record) in deltas.updated.iter().zip(temporary_records) {
+            let update = table.build_update(row.old, table.list_assignments(row.old, record, None));
+            statements.updates.extend(update.map(|it| add_role(it, row.new)));
+        }
+        for (index, row) in deltas.updated.iter().enumerate() {
+            let current = temporary_records.get(index).unwrap_or(row.old);
             let row_events = row.events.or(assumed.as_ref());
             let assignments = table.list_assignments(row.old, row.new, row_events);
             written_rows.assigned_names.push(assignments.iter().map(|it| it.0).collect());
@@ -180,7 +200,7 @@ pub fn build_script(
             );
             statements
                 .updates
-                .extend(table.build_update(row.old, assignments).map(|it| add_role(it, row.new)));
+                .extend(table.build_update(current, assignments).map(|it| add_role(it, row.new)));
         }
         statements
             .deletes

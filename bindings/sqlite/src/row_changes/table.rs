@@ -48,7 +48,7 @@ pub fn quote_name(name: &str) -> String {
 
 impl Column {
     /// The record of a REAL column may hold a whole number as an integer.
-    fn is_same_value(&self, left: &Value, right: &Value) -> bool {
+    pub fn is_same_value(&self, left: &Value, right: &Value) -> bool {
         match (left, right) {
             (Value::Real(real), Value::Integer(integer))
             | (Value::Integer(integer), Value::Real(real)) => {
