@@ -249,9 +249,13 @@ impl HostConnection {
     pub fn check_serialization(self, statement: RunningStatement) {
         let Some(schema) = self.find_serialized_schema(statement) else { return };
         if self.control_file(&schema, FCNTL_READ_ALL_PAGES) & 0xFF == SQLITE_IOERR {
-            // SAFETY: the connection is open.
-            unsafe { (HOST.wait().interrupt)(self.0) };
+            self.interrupt_statements();
         }
+    }
+
+    pub fn interrupt_statements(self) {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().interrupt)(self.0) };
     }
 
     /// Returns the result code of `operation`, a file control without an argument.

@@ -10,6 +10,7 @@ mod functions;
 mod host;
 mod host_connection;
 mod missing_trace;
+mod page_inspections;
 mod registry;
 mod row_changes;
 mod row_log;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use lazypage_client::{Client, ClientConfig, Replica, SyncReport};
 use lazypage_core::{Result, bail, error};
@@ -26,22 +26,38 @@ pub struct SharedReplica {
     volume: String,
     directory: PathBuf,
     pub write_lock: Arc<WriteLock>,
-    /// Set when the snapshot has proved stale or expired, so that the next transaction syncs.
-    pub needs_sync: AtomicBool,
+    /// How often the snapshot has proved stale or expired.
+    sync_request_count: AtomicU64,
+    /// The value of `sync_request_count` at the start of the latest sync that has succeeded.
+    served_request_count: AtomicU64,
 }
 
 impl SharedReplica {
+    /// Makes each later transaction sync, until one sync has succeeded.
+    pub fn request_sync(&self) {
+        self.sync_request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.served_request_count.load(Ordering::Relaxed)
+            < self.sync_request_count.load(Ordering::Relaxed)
+    }
+
+    fn serve_sync_requests<T>(&self, run_sync: impl FnOnce() -> Result<T>) -> Result<T> {
+        let request_count = self.sync_request_count.load(Ordering::Relaxed);
+        run_sync()
+            .inspect(|_| _ = self.served_request_count.fetch_max(request_count, Ordering::Relaxed))
+    }
+
     pub fn sync(&self) -> Result<SyncReport> {
-        self.needs_sync.store(false, Ordering::Relaxed);
-        self.replica.sync()
+        self.serve_sync_requests(|| self.replica.sync())
     }
 
     /// Syncs unless the replica is offline. No caller receives the report, so a refusal in it goes on
     /// blocking the writes that depend on it.
     pub fn sync_implicitly(&self) -> Result<()> {
         if !self.replica.get_status().is_offline {
-            self.needs_sync.store(false, Ordering::Relaxed);
-            self.replica.sync_before_write(&[])?;
+            self.serve_sync_requests(|| self.replica.sync_before_write(&[]))?;
         }
         Ok(())
     }
@@ -110,8 +126,15 @@ impl Registration {
                 let replica = connect_client(request)?
                     .open_replica(&volume, std::path::absolute(&directory)?)?;
                 let directory = std::fs::canonicalize(directory)?;
-                let (write_lock, needs_sync) = Default::default();
-                Arc::new(SharedReplica { replica, volume, directory, write_lock, needs_sync })
+                let (write_lock, sync_request_count, served_request_count) = Default::default();
+                Arc::new(SharedReplica {
+                    replica,
+                    volume,
+                    directory,
+                    write_lock,
+                    sync_request_count,
+                    served_request_count,
+                })
             }
         };
         let name_address = request.get_name_address();

@@ -46,6 +46,8 @@ pub struct LoggedStatement {
     /// Whether it is known to have left no change of the volume.
     pub has_no_effect: bool,
     pub events: Vec<HookEvent>,
+    /// The tables in which it could see changes that were rolled back later. `*` stands for any.
+    pub undone_table_names: BTreeSet<Arc<str>>,
 }
 
 /// The state of the log to which a rollback returns.
@@ -155,7 +157,21 @@ impl RowLog {
 
     /// The statements stay, because the application has seen what they read.
     fn roll_back(&mut self, connection: HostConnection, savepoint: Savepoint) {
+        let has_unobserved_change =
+            self.count_unobserved_changes(connection) > savepoint.unobserved_count;
+        let mut table_names = BTreeSet::new();
         for statement in &mut self.statements[savepoint.statement_count..] {
+            for name in &table_names {
+                if self.byte_count <= MAX_LOG_BYTES
+                    && statement.undone_table_names.insert(Arc::clone(name))
+                {
+                    self.byte_count += size_of::<Arc<str>>();
+                }
+            }
+            table_names.extend(statement.events.iter().map(|event| event.table.clone()));
+            if has_unobserved_change && statement.is_outer_write && !statement.has_no_effect {
+                table_names.insert("*".into());
+            }
             (statement.row_count, statement.has_no_effect) = (Some(0), true);
             statement.events = Vec::new();
         }

@@ -8,7 +8,9 @@ use std::ffi::c_void;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lazypage_client::{PageTransaction, Script, WriteOptions, WriteStatus, parse_script};
+use lazypage_client::{
+    PageTransaction, ReadOptions, Script, Value, WriteOptions, WriteStatus, parse_script,
+};
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{Setting, Settings};
 use lazypage_core::{Error, ErrorKind, PageIndex, PageSet, PageSize, Result, bail, error};
@@ -20,6 +22,7 @@ use lazypage_vfs::{
 use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
 use crate::missing_trace::{ignores_serialization_errors, may_start_serialization};
+use crate::page_inspections::{CHECK_PRAGMAS, create_inspection_error, is_page_inspection};
 use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, Commit, Overrides, TransactionPages};
 use crate::row_log::RowLog;
@@ -47,6 +50,7 @@ struct ReplicaSource {
     retained_pages: Option<DirtyPages>,
     /// The version that `read_pages` belongs to.
     cached_version: ContentVersion,
+    is_cached_view_partial: bool,
     /// Includes every page that SQLite may have in its cache.
     read_pages: PageSet,
     page_size: PageSize,
@@ -61,7 +65,7 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
     let registration = Registration::open(request)?;
     let shared = registration.get_shared();
     shared.sync_implicitly()?;
-    let page_size = shared.replica.begin_pages()?.get_view().snapshot.page_size;
+    let view = shared.replica.begin_pages()?.get_view();
     let query_finder = QueryFinder::new(registration.connection.clone());
     let source = ReplicaSource {
         reader: None,
@@ -71,8 +75,9 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
         committed_pages: None,
         retained_pages: None,
         cached_version: 0,
+        is_cached_view_partial: view.is_partial,
         read_pages: PageSet::default(),
-        page_size,
+        page_size: view.snapshot.page_size,
         query_finder,
         trace_registration: None,
         registration,
@@ -171,7 +176,7 @@ impl ReplicaSource {
     fn handle_error(&self, error: &Error) {
         clear_last_error();
         if matches!(error.kind, ErrorKind::StaleSnapshot | ErrorKind::SnapshotExpired) {
-            self.registration.get_shared().needs_sync.store(true, Ordering::Relaxed);
+            self.registration.get_shared().request_sync();
         }
     }
 
@@ -227,12 +232,17 @@ impl ReplicaSource {
         attachments.check_locking_mode()?;
         self.is_main_database = attachments.is_main_database();
         let shared = self.registration.get_shared();
-        if shared.needs_sync.load(Ordering::Relaxed) {
+        if shared.needs_sync() {
             shared.sync_implicitly()?;
         }
         let mut reader = shared.replica.begin_pages()?;
         if reader.get_page_size() != self.page_size.as_usize() {
             bail!(VolumeRecreated, "the volume has another page size now; open it again");
+        }
+        if reader.get_view().is_partial
+            && self.get_connection().iterate_running_statements().any(is_page_inspection)
+        {
+            return Err(create_inspection_error());
         }
         // `sqlite3_serialize` of an older SQLite puts zeros in place of a page that it cannot read.
         self.retained_pages = None;
@@ -332,8 +342,13 @@ impl PageSource for ReplicaSource {
 
     fn begin_read(&mut self) -> Result<SourceSnapshot> {
         let reader = self.open_reader().inspect_err(|error| self.handle_error(error))?;
+        self.registration
+            .connection
+            .has_partial_view
+            .store(reader.get_view().is_partial, Ordering::Relaxed);
         let reader = self.reader.insert(reader);
         let version = reader.get_content_version();
+        self.is_cached_view_partial = reader.get_view().is_partial;
         if std::mem::replace(&mut self.cached_version, version) != version {
             self.read_pages.clear();
         }
@@ -378,6 +393,7 @@ impl PageSource for ReplicaSource {
 
     fn end_read(&mut self) {
         (self.reader, self.committed_pages, self.retained_pages) = (None, None, None);
+        self.registration.connection.has_partial_view.store(false, Ordering::Relaxed);
         self.query_finder.forget_queries();
     }
 
@@ -406,6 +422,29 @@ impl PageSource for ReplicaSource {
 
     fn observe_pragma(&mut self, name: &str, value: &str) {
         self.registration.connection.observe_pragma(name, value);
+    }
+
+    fn answer_pragma(&mut self, name: &str, has_value: bool) -> Result<Option<&'static str>> {
+        let name = name.to_ascii_lowercase();
+        if !self.is_cached_view_partial {
+            return Ok(None);
+        }
+        if self.reader.is_some() && CHECK_PRAGMAS.contains(&&*name) {
+            return Err(create_inspection_error());
+        }
+        if name != "auto_vacuum" || has_value {
+            return Ok(None);
+        }
+        // The header of a partial view has it off.
+        let options = ReadOptions { confirmed_only: true };
+        let replica = &self.registration.get_shared().replica;
+        let result = replica
+            .query_script(&parse_script("SELECT * FROM pragma_auto_vacuum", &[]), options)?;
+        Ok(match result.rows.rows.concat()[..] {
+            [Value::Integer(1)] => Some("1"),
+            [Value::Integer(2)] => Some("2"),
+            _ => None,
+        })
     }
 
     fn may_ignore_read_errors(&mut self) -> bool {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 
@@ -14,6 +15,7 @@ use crate::HOST;
 use crate::attachments::restore_locking_modes;
 use crate::connection::ConnectionState;
 use crate::host_connection::{HostConnection, RunningStatement};
+use crate::page_inspections::is_page_inspection;
 #[cfg(doc)]
 use crate::row_log::RowLog;
 use crate::untraced_reads::load_schema_after_begin;
@@ -95,6 +97,9 @@ unsafe extern "C" fn handle_event(
         for (_, state) in VOLUMES.read().range(keys) {
             if event == SQLITE_TRACE_STMT {
                 state.observe_statement(statement);
+                if state.has_partial_view.load(Ordering::Relaxed) && is_page_inspection(statement) {
+                    connection.interrupt_statements();
+                }
                 // For a nested statement, `argument` is a copy of its SQL as a comment.
                 let is_nested = argument.addr() != sql.addr();
                 state.row_log.lock().handle_start(connection, statement, is_nested);

@@ -34,6 +34,8 @@ pub struct ViewInfo {
     /// used, is a `Script` write whose guard fails on this snapshot, or is listed as `Queued` with an
     /// error. Refused writes are in neither count.
     pub missing_write_count: usize,
+    /// Whether one of those writes has run without some page, so that the pages fail an integrity check.
+    pub is_partial: bool,
 }
 
 /// The live entries that a view has considered, and what came of them.
@@ -130,6 +132,7 @@ impl View {
             snapshot: self.snapshot,
             included_write_count: self.progress.included_count as usize,
             missing_write_count: self.progress.missing_count as usize,
+            is_partial: self.progress.is_partial,
         }
     }
 

@@ -238,7 +238,7 @@ unsafe fn answer_pragma(
     // SAFETY: each is null or a NUL-terminated string.
     let [name, value] = [arguments[1], arguments[2]]
         .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy()));
-    let name = name.unwrap_or_default();
+    let (name, has_value) = (name.unwrap_or_default(), value.is_some());
     let answer = match value {
         Some(value) => {
             database.source.observe_pragma(&name, &value);
@@ -249,6 +249,10 @@ unsafe fn answer_pragma(
             database.read_all_pages().map(|()| None)
         }
         None => Ok(None),
+    };
+    let answer = match answer {
+        Ok(None) => database.source.answer_pragma(&name, has_value),
+        answer => answer,
     };
     let (code, text) = match answer {
         Ok(None) => return ffi::NOTFOUND,

@@ -35,6 +35,11 @@ class LazypageDialect(SQLiteDialect_pysqlite):
     def get_pool_class(cls, url: URL) -> type[pool.Pool]:
         return pool.QueuePool
 
+    def do_ping(self, dbapi_connection: Any) -> bool:
+        """Runs no statement, because that would begin the next transaction and take its sync."""
+        dbapi_connection.cursor().close()
+        return True
+
     def create_connect_args(self, url: URL) -> tuple[list[Any], dict[str, Any]]:
         if not url.database or "replica" not in url.query or url.host or url.username:
             raise exc.ArgumentError(

@@ -524,6 +524,11 @@ impl<'a> Reads<'a> {
         let Some(mut query) = query.filter(|_| is_repeatable) else {
             return self.scan_named_tables(sql);
         };
+        // Neither the base nor the final state has those changes.
+        let undone_names = &commit.log.statements[index].undone_table_names;
+        if table_names.iter().chain([&"*"]).any(|name| undone_names.contains(*name)) {
+            return self.scan_named_tables(sql);
+        }
         let ranges = || table_names.iter().filter_map(|name| self.write_ranges.get(name));
         let follows_write = ranges().any(|[first, _]| *first < index);
         let precedes_write = ranges().any(|[_, last]| *last >= index);

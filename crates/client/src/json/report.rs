@@ -163,7 +163,7 @@ pub fn convert_sync_report(report: &SyncReport) -> Json {
 #[cfg(feature = "sql")]
 pub fn convert_query_result(result: &crate::QueryResult) -> Json {
     let crate::QueryResult { rows, earlier_rows: _, read_token, view, statistics } = result;
-    let crate::ViewInfo { snapshot, included_write_count, missing_write_count } = view;
+    let crate::ViewInfo { snapshot, included_write_count, missing_write_count, .. } = view;
     let mut json = convert_rows(rows);
     json["read_token"] = read_token.to_string().into();
     json["lsn"] = snapshot.id.lsn.into();

@@ -25,8 +25,15 @@ const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 /// A longer parameter of a write is new content, which does not say what pages it needs.
 const MAX_LEARNED_PARAMETER_BYTES: usize = 40;
 /// These examine the pages themselves, which differ in a partial view.
-const PAGE_INSPECTIONS: [&str; 5] =
-    ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check", "dbstat"];
+const PAGE_INSPECTIONS: [&str; 7] = [
+    "auto_vacuum",
+    "pragma_auto_vacuum",
+    "integrity_check",
+    "quick_check",
+    "pragma_integrity_check",
+    "pragma_quick_check",
+    "dbstat",
+];
 
 pub(super) struct Source {
     page_size: PageSize,

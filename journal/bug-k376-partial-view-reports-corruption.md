@@ -1,0 +1,13 @@
+# K376: `integrity_check` in the extension reports corruption of a sound volume
+
+Status: partly fixed. Under the application's own trace, a check that was prepared earlier still runs within an open transaction. No attempt was made on that.
+
+Found by a model tester of the clients. After an offline `lazypage_submit` on a volume with `auto_vacuum`, the check gave "Page 2 is never used", and `PRAGMA auto_vacuum` gave 0.
+
+**Cause.** Such a write leaves a partial view with `auto_vacuum` off. Only the bundled SQLite refused to check it, and that reported 0 too.
+
+**Fix.** The extension fails these checks when they take the lock, compile or start. It answers `PRAGMA auto_vacuum` from the snapshot. In the other clients that pragma fails like the checks.
+
+**Cost.** There it also fails on a partial view of a volume without `auto_vacuum`. A backup of a partial view still fails, since its pages are no valid database.
+
+**Test.** `extension/partial_view_reports_corruption`. `known/k376_prepared_check_under_own_trace` shows what remains.
