@@ -6,8 +6,8 @@ Found by a model tester of the clients. After an offline `lazypage_submit` on a 
 
 **Cause.** Such a write leaves a partial view with `auto_vacuum` off. Only the bundled SQLite refused to check it, and that reported 0 too.
 
-**Fix.** The extension fails these checks when they take the lock, compile or start. It answers `PRAGMA auto_vacuum` from the snapshot. In the other clients that pragma fails like the checks.
+**Fix.** The extension fails these checks when they take the lock, compile or start. `PRAGMA auto_vacuum` fails too, in every client. A VFS could answer it only as text.
 
-**Cost.** There it also fails on a partial view of a volume without `auto_vacuum`. A backup of a partial view still fails, since its pages are no valid database.
+**Cost.** Outside the extension, that pragma also fails on a partial view of a volume without `auto_vacuum`. A backup of a partial view still fails, since its pages are no valid database.
 
 **Test.** `extension/partial_view_reports_corruption`. `known/k376_prepared_check_under_own_trace` shows what remains.

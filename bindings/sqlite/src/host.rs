@@ -76,6 +76,10 @@ declare_host! {
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_readonly @ 185: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_status @ 170: unsafe extern "C" fn(*mut c_void, c_int, c_int) -> c_int;
+    table_column_metadata @ 95: unsafe extern "C" fn(
+        *mut c_void, *const c_char, *const c_char, *const c_char,
+        *mut c_void, *mut c_void, *mut c_void, *mut c_void, *mut c_void
+    ) -> c_int;
     total_changes64 @ 254: unsafe extern "C" fn(*mut c_void) -> i64;
     trace_v2 @ 214: Option<unsafe extern "C" fn(*mut c_void, c_uint, TraceCallback, *mut c_void) -> c_int>;
     txn_state @ 252: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;

@@ -214,6 +214,26 @@ impl HostConnection {
         (0..).map_while(describe_schema).collect()
     }
 
+    /// Returns whether `schema` has the table `name`. It may load schemas, so no file method may call it.
+    pub fn has_table(self, schema: &HostSchema, name: &str) -> bool {
+        let (name, null) = (CString::new(name).unwrap_or_default(), std::ptr::null_mut());
+        let read_metadata = HOST.wait().table_column_metadata;
+        // SAFETY: the connection is open, and the column and the results are optional.
+        unsafe {
+            read_metadata(
+                self.0,
+                schema.name,
+                name.as_ptr(),
+                std::ptr::null(),
+                null,
+                null,
+                null,
+                null,
+                null,
+            ) == 0
+        }
+    }
+
     /// Iterates over the statements that have been stepped and not reset, newest first.
     pub fn iterate_running_statements(self) -> impl Iterator<Item = RunningStatement> {
         let host = HOST.wait();

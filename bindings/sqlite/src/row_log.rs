@@ -19,6 +19,7 @@ use crate::host_connection::{HostConnection, RunningStatement};
 use crate::untraced_reads::UntracedReadDetector;
 use crate::untraced_triggers::UntracedTriggerDetector;
 use crate::words::{has_keyword, split_words};
+use crate::write_statement::WriteStatement;
 
 const SQLITE_DELETE: c_int = 9;
 const SQLITE_INSERT: c_int = 18;
@@ -41,6 +42,8 @@ pub struct LoggedStatement {
     pub text: BoundSql,
     /// Whether it writes, and does not run within another write.
     pub is_outer_write: bool,
+    /// The database of its table, if that is known. See [`find_written_schema`].
+    schema_name: Option<Arc<str>>,
     /// The result of `sqlite3_changes` after it, if that is known. 0 if it was rolled back.
     pub row_count: Option<usize>,
     /// Whether it is known to have left no change of the volume.
@@ -103,6 +106,19 @@ pub struct TransactionLog {
     pub unobserved_count: usize,
 }
 
+/// Returns the database of the table that `sql` writes, if a transaction has locked several for writing.
+fn find_written_schema(connection: HostConnection, sql: &str) -> Option<String> {
+    let mut schemas = (!connection.is_autocommit()).then(|| connection.list_schemas())?;
+    if schemas.iter().filter(|schema| schema.has_write_lock).count() < 2 {
+        return None;
+    }
+    // SQLite searches `temp` before `main`.
+    schemas.swap(0, 1);
+    let WriteStatement { table, schema, .. } = WriteStatement::parse(sql)?;
+    let find_schema = || schemas.iter().find(|schema| connection.has_table(schema, &table));
+    schema.or_else(|| Some(find_schema()?.get_name().into()))
+}
+
 impl RowLog {
     /// Call it when the connection takes the write lock.
     pub fn begin_write(&mut self, connection: HostConnection) {
@@ -121,6 +137,22 @@ impl RowLog {
 
     pub fn has_unobserved_change(&self, connection: HostConnection) -> bool {
         self.count_unobserved_changes(connection) > 0
+    }
+
+    /// Returns whether the committing transaction has changed a row of `schema_name`, if the trace shows that.
+    pub fn has_written_schema(&self, schema_name: &str) -> Option<bool> {
+        let mut writes =
+            self.statements.iter().filter(|it| it.is_outer_write && it.row_count != Some(0));
+        let mut names = writes.clone().filter_map(|write| write.schema_name.as_ref());
+        if names.any(|name| name.eq_ignore_ascii_case(schema_name)) {
+            return Some(true);
+        }
+        // A temporary trigger can write any database.
+        let is_known = self.is_commit_traced
+            && !self.is_full()
+            && self.trigger_names.is_empty()
+            && writes.all(|write| write.schema_name.is_some());
+        is_known.then_some(false)
     }
 
     pub fn has_events(&self) -> bool {
@@ -206,10 +238,13 @@ impl RowLog {
         });
         self.untraced_triggers.handle_next_statement(connection.get_counters());
         let counters = is_traced.then(|| connection.get_counters());
-        self.add_statement(
-            BoundSql { counters, ..write.read_bound_sql(MAX_PARAMETER_BYTES) },
-            true,
-        );
+        let text = BoundSql { counters, ..write.read_bound_sql(MAX_PARAMETER_BYTES) };
+        let schema_name = is_traced.then(|| find_written_schema(connection, &text.sql)).flatten();
+        let schema_name = schema_name.map(|name| self.intern_text(&name));
+        self.add_statement(text, true);
+        if let Some(statement) = self.statements.last_mut() {
+            statement.schema_name = schema_name;
+        }
     }
 
     fn handle_savepoint_statement(&mut self, connection: HostConnection, sql: &str) {

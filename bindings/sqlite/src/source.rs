@@ -201,10 +201,16 @@ impl ReplicaSource {
         let (connection, row_log) =
             (self.get_connection(), self.registration.connection.row_log.lock());
         let has_unobserved_change = row_log.has_unobserved_change(connection);
+        // In doubt the change is the volume's, unless that would refuse a write of another file alone.
+        let may_be_own_change = || {
+            !attachments.has_other_changes()
+                || (row_log.has_written_schema(&attachments.volume.get_name()))
+                    .unwrap_or_else(|| attachments.check_single_database().is_ok())
+        };
         self.is_locked_by_statement
             || connection.find_running_write().is_some()
             || row_log.has_events()
-            || (has_unobserved_change && !attachments.has_other_changes())
+            || (has_unobserved_change && may_be_own_change())
     }
 
     fn check_flush(&self) -> Result<bool> {
@@ -424,27 +430,19 @@ impl PageSource for ReplicaSource {
         self.registration.connection.observe_pragma(name, value);
     }
 
-    fn answer_pragma(&mut self, name: &str, has_value: bool) -> Result<Option<&'static str>> {
-        let name = name.to_ascii_lowercase();
-        if !self.is_cached_view_partial {
-            return Ok(None);
-        }
-        if self.reader.is_some() && CHECK_PRAGMAS.contains(&&*name) {
-            return Err(create_inspection_error());
-        }
-        if name != "auto_vacuum" || has_value {
-            return Ok(None);
-        }
-        // The header of a partial view has it off.
-        let options = ReadOptions { confirmed_only: true };
-        let replica = &self.registration.get_shared().replica;
-        let result = replica
-            .query_script(&parse_script("SELECT * FROM pragma_auto_vacuum", &[]), options)?;
-        Ok(match result.rows.rows.concat()[..] {
-            [Value::Integer(1)] => Some("1"),
-            [Value::Integer(2)] => Some("2"),
-            _ => None,
-        })
+    fn check_pragma(&mut self, name: &str, has_value: bool) -> Result<()> {
+        let is_affected = match &*name.to_ascii_lowercase() {
+            _ if !self.is_cached_view_partial => false,
+            // The header of a partial view has it off.
+            "auto_vacuum" if !has_value => {
+                let script = parse_script("SELECT * FROM pragma_auto_vacuum", &[]);
+                let replica = &self.registration.get_shared().replica;
+                let result = replica.query_script(&script, ReadOptions { confirmed_only: true })?;
+                result.rows.rows != [[Value::Integer(0)]]
+            }
+            name => self.reader.is_some() && CHECK_PRAGMAS.contains(&name),
+        };
+        if is_affected { Err(create_inspection_error()) } else { Ok(()) }
     }
 
     fn may_ignore_read_errors(&mut self) -> bool {

@@ -19,6 +19,7 @@ pub enum Verb {
 pub struct WriteStatement<'a> {
     pub verb: Verb,
     pub table: String,
+    pub schema: Option<String>,
     pub is_replace: bool,
     /// Whether it has OR IGNORE.
     pub is_ignoring: bool,
@@ -110,7 +111,8 @@ impl<'a> WriteStatement<'a> {
         }
         let (aliased_table, _) = split_before(statement.target, &["indexed", "not"]);
         statement.alias = parse_names(aliased_table).pop()?;
-        statement.table = parse_names(split_before(aliased_table, &["as"]).0).pop()?;
+        let mut names = parse_names(split_before(aliased_table, &["as"]).0);
+        (statement.table, statement.schema) = (names.pop()?, names.pop());
         let values = statement.assignments.iter().map(|(_, value)| *value);
         for clause in values.chain([statement.condition, statement.result_columns]) {
             statement.read_names.add_sql(clause);

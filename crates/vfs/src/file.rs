@@ -250,11 +250,7 @@ unsafe fn answer_pragma(
         }
         None => Ok(None),
     };
-    let answer = match answer {
-        Ok(None) => database.source.answer_pragma(&name, has_value),
-        answer => answer,
-    };
-    let (code, text) = match answer {
+    let (code, text) = match database.source.check_pragma(&name, has_value).and(answer) {
         Ok(None) => return ffi::NOTFOUND,
         Ok(Some(result)) => (ffi::OK, result.to_owned()),
         Err(error) => (ffi::ERROR, error.message),

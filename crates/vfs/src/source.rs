@@ -61,9 +61,9 @@ pub trait PageSource: Send {
     /// Called before SQLite compiles a pragma `name` that has a value.
     fn observe_pragma(&mut self, _name: &str, _value: &str) {}
 
-    /// Called before SQLite compiles the pragma `name`. Returns the result that replaces SQLite's, if any.
-    fn answer_pragma(&mut self, _name: &str, _has_value: bool) -> Result<Option<&'static str>> {
-        Ok(None)
+    /// Called before SQLite compiles the pragma `name`. An error fails that pragma.
+    fn check_pragma(&mut self, _name: &str, _has_value: bool) -> Result<()> {
+        Ok(())
     }
 
     /// Called before SQLite compiles `PRAGMA page_count`. Returns whether `sqlite3_serialize` may be

@@ -11,12 +11,15 @@ QUERIES = ["PRAGMA integrity_check", "PRAGMA quick_check(5)", "SELECT * FROM pra
 
 
 def check_pragmas(name: str, may_fail: bool) -> None:
-    for sql in QUERIES:
+    for sql, expected in {
+        **dict.fromkeys(QUERIES, "ok"),
+        "PRAGMA auto_vacuum": auto_vacuum,
+    }.items():
         cursor, error = capture_error(connection.execute, f"{sql} -- {name}")
         actual = error or cursor.fetchall()
-        check_result(f"{prefix}{name}: {sql}", may_fail if error else actual == [("ok",)], actual)
-    rows = connection.execute("PRAGMA auto_vacuum").fetchall()
-    check_result(f"{prefix}{name}: auto_vacuum", rows == [(auto_vacuum,)], rows)
+        check_result(
+            f"{prefix}{name}: {sql}", may_fail if error else actual == [(expected,)], actual
+        )
 
 
 cluster = Cluster()

@@ -1,0 +1,44 @@
+"""Input: a connection has a second database open. Another device changes a row of a WITHOUT ROWID
+table. After BEGIN IMMEDIATE, the first assigns its older value, or writes only the other database.
+Expected: (B1, B2, C32, K383) the assignment is refused, and the other write commits.
+Fault: the assignment succeeds, nothing is sent, and the value of the other device stays.
+"""
+
+from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
+
+SETUP_SQL = """CREATE TABLE job(code TEXT PRIMARY KEY, status) WITHOUT ROWID;
+    INSERT INTO job VALUES ('a', 'open');"""
+PREFETCH_SQL = "SELECT lazypage_prefetch('SELECT * FROM job')"
+UPDATE_SQL = "UPDATE job SET status = 'open' WHERE code = 'a'"
+LOG_SQL = "INSERT INTO log VALUES (1)"
+TEMPORARY_SQL = "CREATE TABLE temp.log(body PRIMARY KEY) WITHOUT ROWID"
+TRIGGER_SQL = f"{TEMPORARY_SQL}; CREATE TRIGGER reopen AFTER INSERT ON log BEGIN {UPDATE_SQL}; END"
+HIDING_SQL = SETUP_SQL.replace("CREATE", "CREATE TEMP")
+ATTACH_SQL = """ATTACH 'file:{}?vfs=unix' AS other; PRAGMA other.journal_mode = WAL;
+    CREATE TABLE other.log(body PRIMARY KEY) WITHOUT ROWID"""
+
+cluster = Cluster()
+for name, earlier_sql, sql, has_own_trace, is_refused in [
+    ("control: one database", "", UPDATE_SQL, False, True),
+    ("prefetch", PREFETCH_SQL, UPDATE_SQL, False, True),
+    ("prefetch, own trace", PREFETCH_SQL, UPDATE_SQL, True, True),
+    ("temporary table too", TEMPORARY_SQL, f"{UPDATE_SQL}; {LOG_SQL}", False, True),
+    ("temporary trigger", TRIGGER_SQL, LOG_SQL, False, True),
+    ("attached file", ATTACH_SQL, UPDATE_SQL, False, True),
+    ("hidden table", HIDING_SQL, UPDATE_SQL.replace("job", "MAIN.job"), False, True),
+    ("only a temporary table", TEMPORARY_SQL, LOG_SQL, False, False),
+    ("only the hiding table", HIDING_SQL, "UPDATE job SET status = 1", False, False),
+    ("only an attached file", ATTACH_SQL, LOG_SQL, False, False),
+    ("only an attached file, own trace", ATTACH_SQL, LOG_SQL, True, False),
+]:
+    volume = cluster.create_volume(SETUP_SQL)
+    connection = connect_extension(volume, cluster.create_path())
+    connection.executescript(earlier_sql.format(cluster.create_path()))
+    if has_own_trace:
+        connection.set_trace_callback(len)
+    with cluster.open_replica(volume) as other_replica:
+        other_replica.execute("UPDATE job SET status = 'done'")
+    _, error = capture_error(connection.executescript, f"BEGIN IMMEDIATE; {sql}; COMMIT")
+    check_result(name, bool(error) == is_refused, error)
+    connection.close()
+exit_with_status()
