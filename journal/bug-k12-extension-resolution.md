@@ -1,6 +1,6 @@
 # K12: resolving an offline COMMIT attaches a 1:1 row to another device's row
 
-Status: fixed, except in a SQLite built with SQLITE_OMIT_PROGRESS_CALLBACK. By its source, `sqlite3_blob_open` of a cached page then runs no callback, so no fix that tells a handle from a cursor's step was found.
+Status: partly fixed. K393 has two further reads. A handle beside a cursor also stays unchecked in a SQLite built with SQLITE_OMIT_PROGRESS_CALLBACK. By its source, `sqlite3_blob_open` of a cached page then runs no callback, so no fix that tells a handle from a cursor's step was found.
 
 ## Found by
 Known from the development of 0.2.0, and reproduced by a model tester of the known issues.
@@ -63,7 +63,7 @@ The accesses of a stepped cursor hide those of a handle: `known/k12_blob_read_be
 `sqlite3_blob_open` runs six or seven instructions, so a progress handler with the interval six sees it. It ignores the handles that FTS and R\*Tree open
 within a step. If the application has replaced that handler, which a query at the COMMIT shows, any cursor counts as such a read.
 
-The handler runs in every query; its effect on speed was not measured. By SQLite's source, a later version than 3.40 keeps a statement's
-previous row during a step, so a handle that FTS5 opens after the first row counts too. better-sqlite3 omits the callback, and has no blob handles.
+The handler runs in every query; a tester measured about 25% more CPU within a transaction, in one run. A later version than 3.40 keeps a statement's
+previous row during a step, so a handle that FTS5 or R\*Tree opens after the first row counts too, as that tester saw in 3.54.1. better-sqlite3 omits the callback, and has no blob handles.
 
 The tests are `known/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`. `known/k12_host_without_progress_handler` shows what remains.

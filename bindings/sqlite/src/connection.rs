@@ -139,7 +139,11 @@ impl ConnectionState {
     pub unsafe fn read_settings(&self) -> Result<ConnectionSettings> {
         // SAFETY: guaranteed by the caller.
         let query_integer = |sql: &str| unsafe { self.query_integer(sql) };
-        if query_integer("PRAGMA temp.schema_version")? != 0
+        // SAFETY: guaranteed by the caller.
+        let connection = unsafe { self.get_host_connection() };
+        // The pragma would open `temp`, which then counts as possibly having triggers.
+        if connection.has_temporary_database()
+            && query_integer("PRAGMA temp.schema_version")? != 0
             && query_integer(TEMPORARY_OBJECTS_SQL)? > 0
         {
             bail!(

@@ -214,6 +214,11 @@ impl HostConnection {
         (0..).map_while(describe_schema).collect()
     }
 
+    /// Returns whether `temp`, the second database, is open.
+    pub fn has_temporary_database(self) -> bool {
+        self.list_schemas().get(1).is_some_and(|it| it.name_address != 0)
+    }
+
     /// Returns whether `schema` has the table `name`. It may load schemas, so no file method may call it.
     pub fn has_table(self, schema: &HostSchema, name: &str) -> bool {
         let (name, null) = (CString::new(name).unwrap_or_default(), std::ptr::null_mut());

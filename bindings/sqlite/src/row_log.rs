@@ -416,12 +416,11 @@ impl RowLog {
         if let Some(write) = last_write.filter(|write| !write.events.is_empty()) {
             write.row_count = (-unobserved_count).try_into().ok().filter(|&count| count > 0);
         }
-        // Only the trace shows whether a temporary trigger has run. The second database is `temp`.
+        // Only the trace shows whether a temporary trigger has run.
         let is_untraced = self.current_write.as_ref().is_some_and(|it| it.step_count.is_some());
         let lacks_trace =
             is_untraced || self.is_full() || !(is_autocommit || self.is_commit_traced);
-        let may_hide_trigger =
-            lacks_trace && connection.list_schemas().get(1).is_some_and(|it| it.name_address != 0);
+        let may_hide_trigger = lacks_trace && connection.has_temporary_database();
         match is_autocommit {
             true => self.untraced_triggers.handle_running_write(connection.get_counters()),
             false => self.untraced_triggers.handle_next_statement(connection.get_counters()),
