@@ -442,7 +442,8 @@ async fn a_collection_that_overlaps_a_cancelled_one_can_be_repeated() {
     (0..100).for_each(|_| assert!(unconstrained(&mut first).now_or_never().is_none()));
     drop(first);
     (0..100).for_each(|_| assert!(unconstrained(&mut second).now_or_never().is_none()));
-    assert_error(second.await, Unavailable);
+    let error = second.await.unwrap_err();
+    assert!(error.kind == Unavailable && error.message.contains("compaction inputs"), "{error}");
     shard.collect_garbage_now(model.id).await.unwrap();
     model.verify_snapshot(&shard, 2).await.unwrap();
 }
