@@ -78,6 +78,8 @@ impl Shard {
     pub(super) async fn run_flush_loop(&self) {
         let config = &self.config;
         let (mut tracker, mut flush_count) = (ChangeTracker::default(), 0);
+        // Only a success here clears the fault, so a failed flush stays due.
+        let mut has_failed = false;
         loop {
             // A checkpoint's flush covers the older writes as well.
             let previous_count =
@@ -90,7 +92,8 @@ impl Shard {
                 (state.change_counts.writes, state.get_unflushed_bytes())
             };
             tracker.observe_count(write_count, Instant::now());
-            if unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes).max(1)
+            if !has_failed
+                && unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes).max(1)
                 && !tracker.is_due(config.flush_interval, config.idle_delay, Instant::now())
             {
                 _ = timeout(self.get_poll_interval(), self.background.flush_signal.notified())
@@ -99,7 +102,8 @@ impl Shard {
             }
             let byte_limit = config.flush_bytes.saturating_mul(MAX_FLUSH_MULTIPLE);
             let result = self.flush_tails(byte_limit).await;
-            if self.finish_step("flush", result).await.is_some() && unflushed_bytes <= byte_limit {
+            has_failed = self.finish_step("flush", result).await.is_none();
+            if !has_failed && unflushed_bytes <= byte_limit {
                 tracker.clear_pending();
             }
         }
