@@ -70,6 +70,7 @@ impl Shard {
         };
         let Some(ownership) = &self.config.ownership else { return Ok(()) };
         if generation.oldest_owned < generation.current
+            || self.lock_state().header.rebuild_report.is_some()
             || ownership.is_first_generation(generation.current).await
         {
             return Ok(());
@@ -132,7 +133,11 @@ impl Shard {
         // The garbage of a generation without volumes must be adopted too.
         let own_generation = self.lock_state().header.generation;
         let is_adopted = own_generation.is_none_or(|own| own.oldest_owned <= oldest_generation);
-        if volumes.is_empty() && is_adopted {
+        // A shard without a predecessor also records that its rebuild is complete.
+        let needs_report = target.is_some()
+            && initial.failures.is_empty()
+            && self.lock_state().header.rebuild_report.is_none();
+        if volumes.is_empty() && is_adopted && !needs_report {
             return Ok(self.repeat_report(options).await?.append_report(initial));
         }
         if target.is_some() && volumes.iter().any(|it| it.volume.tail.get_byte_count() > 0) {

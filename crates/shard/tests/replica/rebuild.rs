@@ -159,3 +159,17 @@ async fn a_missing_or_corrupt_checkpoint_is_a_failure_and_its_layers_are_kept() 
         assert_eq!(cluster.store.list_objects("layers").await.len(), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_shard_that_had_no_checkpoint_lists_its_volumes_in_a_storage_outage() {
+    let store = lazypage_shard::testing::FaultyStore::new(0);
+    store.set_refused_prefix(Some("checkpoints"));
+    let lost = TestShard::start_on_store(ShardConfig::default(), store, 0).await;
+    sleep_seconds(10).await;
+    let cluster = lost.replace_cluster(ShardConfig::default()).await;
+    cluster.store.set_refused_prefix(None);
+    let report = cluster.rebuild_shard(RebuildOptions::default()).await.unwrap();
+    assert!(report.failures.is_empty());
+    cluster.store.set_faults(1.0, std::time::Duration::ZERO);
+    cluster.wait_for_leader().await.check_rebuild_complete().await.unwrap();
+}
