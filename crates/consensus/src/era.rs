@@ -41,6 +41,11 @@ pub(crate) fn iter_era_starts(term: u64) -> impl Iterator<Item = LogId> {
     (0..=term >> ERA_SHIFT).map(|era| get_era_start(era << ERA_SHIFT))
 }
 
+/// Returns the id of the marker which says that a force has ended the era of `term`.
+pub(crate) fn get_era_end(term: u64) -> LogId {
+    LogId::new(get_first_term_of_era(term), u64::MAX)
+}
+
 impl crate::LogPosition {
     /// Returns how often the group had been forced when the entry was appended.
     pub fn get_era(&self) -> u64 {

@@ -3,7 +3,8 @@
 //! A recovery asks the voters of the newest membership that it knows. That reveals a later
 //! membership only if two of those voters have stored it. Two changes lack this property: a sole
 //! voter adds others, and an operator replaces one of two voters. Each first stores a marker, and
-//! a recovery under such a membership looks for it.
+//! a recovery under such a membership looks for it. A forced replica also stores one for each
+//! earlier era, since two voters that had demoted it would recover without it.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -26,14 +27,15 @@ pub struct MarkerId {
     pub group_id: GroupId,
     /// The term of the membership's entry. For a sole voter, the first term of its era.
     pub term: u64,
-    /// The index of the membership's entry. For a sole voter, 0.
+    /// The index of the membership's entry. For a sole voter, 0. For an era that a force has ended,
+    /// `u64::MAX`.
     pub index: u64,
 }
 
 impl MarkerId {
     /// Returns whether the marker records the replacement of one of two voters.
     pub fn is_replacement(&self) -> bool {
-        self.index > 0
+        (1..u64::MAX).contains(&self.index)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::applied::LoadedState;
 use crate::configuration::MembershipChange;
 use crate::context::Context;
 use crate::entry::{EntryPayload, LogId, Payload, Snapshot};
-use crate::era::iter_era_starts;
+use crate::era::{get_era_end, get_era_start, iter_era_starts};
 use crate::message::{Body, Reply, Request};
 use crate::proposal::{CommandWaiter, Demand, ReadWaiter};
 use crate::raft::Raft;
@@ -267,6 +267,11 @@ impl RunningReplica {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.raft.handle_leader_tick(context);
         self.purge_log(context);
+        if let Some(term) = self.get_serving_term() {
+            for start in iter_era_starts(term).filter(|it| *it != get_era_start(term)) {
+                self.shared.markers.lock().ensure_stored(get_era_end(start.term));
+            }
+        }
         self.serving_ticks = self.get_serving_term().map_or(0, |_| self.serving_ticks + 1);
         if self.serving_ticks == BALANCING_TICKS {
             self.serving_ticks = 0;

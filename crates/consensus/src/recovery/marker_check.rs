@@ -5,7 +5,7 @@ use tokio::time::Instant;
 use crate::NodeId;
 use crate::context::Context;
 use crate::entry::{LogId, StoredMembership};
-use crate::era::get_era_start;
+use crate::era::{get_era_end, get_era_start};
 use crate::markers::{MarkerRequest, Markers};
 
 /// The number of heartbeat intervals for which one of two voters waits for the marker, if its log is
@@ -15,7 +15,8 @@ const OPTIONAL_LOAD_INTERVALS: u32 = 5;
 /// The search for the marker of one membership.
 pub(super) struct MarkerCheck {
     log_id: LogId,
-    load: MarkerRequest<bool>,
+    /// One of two voters also looks for the marker of a force.
+    loads: Vec<MarkerRequest<bool>>,
     optional_deadline: Instant,
 }
 
@@ -42,18 +43,24 @@ impl MarkerCheck {
                 context.now + context.heartbeat_interval * OPTIONAL_LOAD_INTERVALS;
             *check = log_id.map(|log_id| Self {
                 log_id,
-                load: markers.start_load(log_id),
+                loads: ([log_id]
+                    .into_iter()
+                    .chain((log_id.index > 0).then(|| get_era_end(log_id.term))))
+                .map(|id| markers.start_load(id))
+                .collect(),
                 optional_deadline,
             });
         }
     }
 
     pub fn is_found(&self) -> bool {
-        self.load.get_result() == Some(&true)
+        self.loads.iter().any(|load| load.get_result() == Some(&true))
     }
 
     /// Returns whether the recovery must still wait for the result.
     pub fn is_pending(&self, now: Instant, is_required: bool) -> bool {
-        self.load.get_result().is_none() && (is_required || now < self.optional_deadline)
+        !self.is_found()
+            && self.loads.iter().any(|load| load.get_result().is_none())
+            && (is_required || now < self.optional_deadline)
     }
 }
