@@ -6,7 +6,10 @@
 
 use std::{
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -35,8 +38,9 @@ const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(4);
 /// While a script's pages are staged, a probe tells slow storage from one that accepts no put.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// A probe may take this long, plus twice the duration of the one before the turn.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A probe may take this long, plus twice the duration of the one before the turn. It may wait behind
+/// a chunk, but the volume's other writers must not reach their default timeout.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// Only the owner of the turn stages a script's pages, so each upload can replace an interrupted one.
 const UPLOAD_ID: TransactionId = TransactionId(*b"lazypage-scripts");
@@ -174,12 +178,19 @@ impl Writer<'_> {
         Ok(start_time.elapsed())
     }
 
-    async fn wait_for_failed_probe(&self, timeout: Duration) -> Error {
+    /// A `timeout` is no failure if `has_stored_chunk` was set during it.
+    async fn wait_for_failed_probe(
+        &self,
+        timeout: Duration,
+        has_stored_chunk: &AtomicBool,
+    ) -> Error {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
+            has_stored_chunk.store(false, Relaxed);
             match tokio::time::timeout(timeout, self.probe_storage()).await {
                 Ok(Ok(_)) => {}
                 Ok(Err(error)) => return error,
+                Err(_) if has_stored_chunk.load(Relaxed) => {}
                 Err(_) => {
                     return error!(
                         Unavailable,
@@ -267,12 +278,15 @@ impl Writer<'_> {
         };
         let decision = match result {
             Ok(ScriptOutput { rows, changes: Some(changes), .. }) if changes.has_more => {
-                let stage = Box::pin(self.stage_changes(&turn, &mut session, changes));
+                let has_stored_chunk = &AtomicBool::new(false);
+                let stage =
+                    Box::pin(self.stage_changes(&turn, &mut session, changes, has_stored_chunk));
                 let change = tokio::select! {
                     biased;
                     change = self.context.wait_with_progress(stage, || true) => change?,
                     // The other writers need the turn, and no object storage.
-                    error = self.wait_for_failed_probe(probe_timeout), if !is_migration => return Err(error),
+                    error = self.wait_for_failed_probe(probe_timeout, has_stored_chunk),
+                        if !is_migration => return Err(error),
                 };
                 turn.propose_commit(change, PageList::new(), rows)
             }
@@ -286,6 +300,7 @@ impl Writer<'_> {
         turn: &Turn,
         session: &mut SqlSession<'_>,
         Changes { page_count, pages, rowid_changes, .. }: Changes,
+        has_stored_chunk: &AtomicBool,
     ) -> Result<PageChange> {
         let (shard, volume_id) = (self.context.shard, self.volume_id);
         let (transaction_id, base_lsn) = (UPLOAD_ID, turn.head.snapshot.id.lsn);
@@ -305,7 +320,10 @@ impl Writer<'_> {
             .await?;
             expected_content.lock().add_digest(content);
             let chunk = Chunk { transaction_id, base_lsn, index: index as u32, pages };
-            shard.stage_chunk(volume_id, chunk).await
+            shard
+                .stage_chunk(volume_id, chunk)
+                .await
+                .inspect(|()| has_stored_chunk.store(true, Relaxed))
         };
         let upload = async {
             let batches = stream::iter([Ok(pages)]).chain(more_batches).enumerate();
