@@ -83,6 +83,15 @@ class Replica extends EventTarget {
     return this.#channel.sendCall({ request, kind, mayQueue: this.#mayQueue, transactionId: call.method === "write" ? call.transactionId : undefined });
   }
 
+  /**
+   * Tells the owner that the application receives `refusals`, which until then block the writes that are built on them.
+   * The application's calls follow this one. It is not awaited, since the tab could close during that wait.
+   */
+  #markRefusalsReported(refusals) {
+    const transactionIds = refusals.flatMap(({ transactionId, blockedIds = [] }) => [transactionId, ...blockedIds]);
+    if (transactionIds.length > 0) this.#call({ method: "markRefusalsReported", transactionIds }).catch(() => {});
+  }
+
   /** Waits for an owner, and fails if this handle's settings are invalid. */
   [CHECK_SETTINGS]() {
     return this.#call({ method: "checkSettings" });
@@ -90,7 +99,9 @@ class Replica extends EventTarget {
 
   async sync(options = {}) {
     checkOptions(options, ["prefetch"]);
-    return this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
+    const report = await this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
+    this.#markRefusalsReported(report.conflicts);
+    return report;
   }
 
   subscribe(options = {}) {
@@ -105,9 +116,7 @@ class Replica extends EventTarget {
     // A listener that throws must not end the subscription.
     const notify = (listener, value) => queueMicrotask(() => isActive() && listener?.(value));
     const deliverReport = (report) => {
-      // Until then, a refusal blocks the writes that are built on it. The listener's calls follow this one.
-      const transactionIds = report.conflicts.map(({ transactionId }) => transactionId);
-      if (transactionIds.length > 0) this.#call({ method: "markRefusalsReported", transactionIds }).catch(() => {});
+      this.#markRefusalsReported(report.conflicts);
       onSync(report);
     };
     for (let delayMs = MIN_RETRY_DELAY_MS; isActive(); ) {
@@ -164,13 +173,17 @@ class Replica extends EventTarget {
     await this.#call({ method: "unpinQuery", name });
   }
 
-  listOutbox() {
-    return this.#call({ method: "listOutbox" });
+  async listOutbox() {
+    const writes = await this.#call({ method: "listOutbox" });
+    this.#markRefusalsReported(writes.filter(({ error }) => error));
+    return writes;
   }
 
-  listConflicts() {
+  async listConflicts() {
     // A "read" first runs without the network, and this one would then omit the rows of missing pages.
-    return this.#call({ method: "listConflicts" });
+    const conflicts = await this.#call({ method: "listConflicts" });
+    this.#markRefusalsReported(conflicts);
+    return conflicts;
   }
 
   async resolveConflict(token, resolution) {

@@ -56,7 +56,7 @@ enum Call {
         transaction_id: String,
     },
     WaitForSnapshot,
-    /// A listener of a subscription receives these refusals.
+    /// A tab passes these refusals to the application. A reply alone may find its tab closed.
     MarkRefusalsReported {
         transaction_ids: Vec<String>,
     },
@@ -102,7 +102,7 @@ pub fn run_request(replica: &Replica, request: Request, caller: Caller) -> Resul
     match request.call {
         Call::Sync { prefetch } => {
             let scripts = prefetch.into_iter().map(Source::into_script);
-            let report = replica.sync_and_prefetch(&scripts.collect::<Result<Vec<_>>>()?)?;
+            let report = replica.sync_without_delivery(&scripts.collect::<Result<Vec<_>>>()?)?;
             Ok(json::convert_sync_report(&report))
         }
         Call::Query { source, confirmed_only } => {
@@ -119,9 +119,10 @@ pub fn run_request(replica: &Replica, request: Request, caller: Caller) -> Resul
             replica.pin_query(&name, &source.into_script()?).map(Json::from)
         }
         Call::UnpinQuery { name } => replica.unpin_query(&name).map(Json::from),
-        Call::ListOutbox => Ok(json::convert_outbox(&replica.list_outbox())),
+        Call::ListOutbox => Ok(json::convert_outbox(&replica.list_outbox_without_delivery())),
         Call::ListConflicts => {
-            Ok(replica.list_conflicts()?.iter().map(json::convert_write_conflict).collect())
+            let conflicts = replica.list_conflicts_without_delivery()?;
+            Ok(conflicts.iter().map(json::convert_write_conflict).collect())
         }
         Call::ResolveConflict { token, resolution } => {
             let resolution = json::parse_resolution(&resolution)?;
@@ -168,7 +169,7 @@ fn wait_for_snapshot(replica: &Replica) -> Result<Json> {
         Some(mut subscription) if status.queued_write_count == 0 => {
             (subscription.wait_without_delivery(SNAPSHOT_WAIT_TIMEOUT)?, subscription)
         }
-        _ => (Some(replica.sync_without_delivery()?), replica.subscribe()),
+        _ => (Some(replica.sync_without_delivery(&[])?), replica.subscribe()),
     };
     *SUBSCRIPTION.lock() = Some(subscription);
     Ok(report.as_ref().map(json::convert_sync_report).into())

@@ -40,16 +40,22 @@ impl Replica {
     /// It reads those rows like a query, so offline their pages must be resident. It syncs first if
     /// the replica's snapshot precedes a refusal.
     pub fn list_conflicts(&self) -> Result<Vec<WriteConflict>> {
+        let conflicts = self.list_conflicts_without_delivery()?;
+        let is_listed =
+            |id| conflicts.iter().any(|it| it.transaction_id == id || it.blocked_ids.contains(&id));
+        self.engine.lock().state.mark_failures_reported(is_listed);
+        Ok(conflicts)
+    }
+
+    /// Like [`Self::list_conflicts`], for a list that may not reach the application. No refusal
+    /// counts as reported until [`Self::mark_refusals_reported`].
+    pub fn list_conflicts_without_delivery(&self) -> Result<Vec<WriteConflict>> {
         let (writes, _) =
             self.collect_explained_writes(|state| state.collect_failed_writes(None))?;
         if writes.list_ids().is_empty() {
             return Ok(Vec::new());
         }
-        let conflicts = writes.list_conflicts(&mut ScratchSessions::open(self)?)?;
-        let is_listed =
-            |id| conflicts.iter().any(|it| it.transaction_id == id || it.blocked_ids.contains(&id));
-        self.engine.lock().state.mark_failures_reported(is_listed);
-        Ok(conflicts)
+        writes.list_conflicts(&mut ScratchSessions::open(self)?)
     }
 
     /// Queues the writes of a conflict again with the values of `resolution`. The next sync sends

@@ -96,19 +96,23 @@ fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWri
     })
 }
 
+fn describe_outbox(state: &ReplicaState) -> Vec<OutboxWrite> {
+    let is_listed = |it: &&OutboxEntry| it.get_error().is_none() || !state.is_claimed(it.get_id());
+    state.iterate_entries().filter(is_listed).filter_map(|it| describe_entry(state, it)).collect()
+}
+
 impl Replica {
     /// Returns the outbox in order, without using the network.
     pub fn list_outbox(&self) -> Vec<OutboxWrite> {
         let mut shared = self.engine.lock_current();
         shared.state.mark_outbox_reported();
-        let state = &shared.state;
-        let is_listed =
-            |it: &&OutboxEntry| it.get_error().is_none() || !state.is_claimed(it.get_id());
-        state
-            .iterate_entries()
-            .filter(is_listed)
-            .filter_map(|entry| describe_entry(state, entry))
-            .collect()
+        describe_outbox(&shared.state)
+    }
+
+    /// Like [`Self::list_outbox`], for a list that may not reach the application. No refusal counts
+    /// as reported until [`Self::mark_refusals_reported`].
+    pub fn list_outbox_without_delivery(&self) -> Vec<OutboxWrite> {
+        describe_outbox(&self.engine.lock_current().state)
     }
 
     /// Returns the write `id`, if the outbox has it. No refusal counts as reported by this call.

@@ -35,15 +35,24 @@ impl Replica {
         }
     }
 
-    /// Like [`Self::sync`], for a report that may not reach the application. Its refusals still block
-    /// the writes that are built on them, until [`Self::mark_refusals_reported`].
-    pub fn sync_without_delivery(&self) -> Result<SyncReport> {
-        Ok(self.run_reported_sync(|device| device.request_sync(Vec::new(), None))?.0)
+    /// Like [`Self::sync_and_prefetch`], for a report that may not reach the application. Its
+    /// refusals still block the writes that are built on them, until [`Self::mark_refusals_reported`].
+    pub fn sync_without_delivery(&self, scripts: &[crate::Script]) -> Result<SyncReport> {
+        Ok(self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
     }
 
     /// Records that the application has been told that the writes `ids` are refused.
     pub fn mark_refusals_reported(&self, ids: &[TransactionId]) {
-        self.engine.lock().state.mark_failures_reported(|id| ids.contains(&id));
+        let state = &mut self.engine.lock().state;
+        state.mark_failures_reported(|id| ids.contains(&id));
+        // A listing of the outbox also reports the writes that are being cancelled.
+        let is_whole_listing = state.iterate_entries().all(|entry| {
+            let id = entry.get_id();
+            entry.is_live() || entry.is_reported || state.is_claimed(id) || ids.contains(&id)
+        });
+        if is_whole_listing {
+            state.mark_outbox_reported();
+        }
     }
 }
 
@@ -96,7 +105,7 @@ impl Subscription {
                 }
             }
         }
-        let report = self.replica.sync_without_delivery()?;
+        let report = self.replica.sync_without_delivery(&[])?;
         (self.reported, self.is_behind) = (Some(report.snapshot.id), false);
         Ok(Some(report))
     }
