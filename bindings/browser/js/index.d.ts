@@ -228,7 +228,7 @@ export interface Replica extends EventTarget {
   execute(sql: string | Script, parameters?: Parameters, options?: WriteOptions): Promise<WriteResult>;
   /** Like `execute`, but resolves once the write is durable on the device. A refusal stays in the outbox. */
   queue(sql: string | Script, parameters?: Parameters, options?: QueueOptions): Promise<WriteResult>;
-  /** Keeps the pages of `sql` current and available offline. */
+  /** Keeps the pages of `sql` current and available offline. A handle's pins and unpins of one `name` run in call order. */
   pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
   unpinQuery(name: string): Promise<void>;
   listOutbox(): Promise<OutboxWrite[]>;

@@ -58,6 +58,8 @@ class Replica extends EventTarget {
   #settings;
   /** Whether an offline write may be queued. */
   #mayQueue;
+  /** The last unfinished `pinQuery` or `unpinQuery` call, by pin name. */
+  #lastPinCalls = new Map();
 
   constructor({ volume, name = volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, isPersistent) {
     super();
@@ -166,11 +168,24 @@ class Replica extends EventTarget {
   }
 
   async pinQuery(name, sql, parameters = []) {
-    await this.#call({ method: "pinQuery", name, source: createSource(sql, parameters) });
+    await this.#updatePin({ method: "pinQuery", name, source: createSource(sql, parameters) });
   }
 
   async unpinQuery(name) {
-    await this.#call({ method: "unpinQuery", name });
+    await this.#updatePin({ method: "unpinQuery", name });
+  }
+
+  /** The owner stores a pin after fetching its pages, so `call` waits for the earlier calls with its name. */
+  async #updatePin(call) {
+    const request = encodeJson({ ...call, ...this.#settings });
+    const sendCall = () => this.#channel.sendCall({ request, kind: "other" });
+    const reply = this.#lastPinCalls.get(call.name)?.then(sendCall, sendCall) ?? sendCall();
+    this.#lastPinCalls.set(call.name, reply);
+    try {
+      await reply;
+    } finally {
+      if (this.#lastPinCalls.get(call.name) === reply) this.#lastPinCalls.delete(call.name);
+    }
   }
 
   async listOutbox() {
