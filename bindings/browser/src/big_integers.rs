@@ -26,6 +26,8 @@ pub fn wrap_big_integers(json: &mut Json) {
 pub fn unwrap_big_integers(json: &mut Json) {
     match json.get(TAG).and_then(|digits| digits.as_str()?.parse::<i64>().ok()) {
         Some(integer) => *json = integer.into(),
+        // JavaScript prints a `number` from 2^63 to 2^64 without an exponent.
+        None if json.is_u64() && !json.is_i64() => *json = json.as_f64().into(),
         None => visit_children(json, unwrap_big_integers),
     }
 }
