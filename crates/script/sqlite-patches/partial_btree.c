@@ -346,15 +346,30 @@ static int lazypage_assume_rowid_unused(BtCursor *pCur, int rc, int *pComparison
   return SQLITE_OK;
 }
 
-/* Tells the VFS the root page and the key of the cursor's entry. */
-static void lazypage_observe_row(BtCursor *pCur){
-  struct { i64 rowid; const void *pRecord; u32 recordSize; u32 iRoot; } row = {0};
+/* Tells the VFS the root page and the key of the cursor's entry, and whether its record is read. */
+static void lazypage_observe_row(BtCursor *pCur, int isRead){
+  struct { i64 rowid; const void *pRecord; u32 recordSize; u32 iRoot; int isRead; } row = {0};
   getCellInfo(pCur);
   row.iRoot = pCur->pgnoRoot;
+  row.isRead = isRead;
   if( pCur->pKeyInfo ){
     row.pRecord = sqlite3BtreePayloadFetch(pCur, &row.recordSize);
   }else{
     row.rowid = sqlite3BtreeIntegerKey(pCur);
   }
   lazypage_control_file(pCur->pBt, LAZYPAGE_FCNTL_OBSERVE_ROW, &row);
+}
+
+#define LAZYPAGE_MAX_OBSERVED_ROW_COUNT 4096  /* MAX_OBSERVED_ROW_COUNT of the VFS */
+
+/* If rows are observed, reports the first ones of a b-tree whose pages OP_Count has read. */
+static int lazypage_observe_counted_rows(BtCursor *pCur){
+  int isEmpty, rowCount, rc;
+  if( !(pCur->pBt->partialMode & LAZYPAGE_MODE_OBSERVE) ) return SQLITE_OK;
+  rc = sqlite3BtreeFirst(pCur, &isEmpty);
+  for(rowCount=0; rc==SQLITE_OK && !isEmpty && rowCount<LAZYPAGE_MAX_OBSERVED_ROW_COUNT; rowCount++){
+    lazypage_observe_row(pCur, 0);
+    rc = sqlite3BtreeNext(pCur, 0);
+  }
+  return rc==SQLITE_DONE ? SQLITE_OK : rc;
 }

@@ -254,6 +254,18 @@ static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
   return address;
 }
 
+/* If rows are observed, reports the row of `pC`, whose record the statement may never read. If the
+** instruction after `pOp` is a range check of that index entry, it does so instead. */
+static void lazypage_observe_visit(VdbeCursor *pC, const Op *pOp){
+  BtCursor *pCur = pC->uc.pCursor;
+  if( pC->eCurType!=CURTYPE_BTREE || pCur->eState!=CURSOR_VALID ) return;
+  if( !(pCur->pBt->partialMode & LAZYPAGE_MODE_OBSERVE) ) return;
+  switch( pOp[1].opcode ){
+    case OP_IdxLE: case OP_IdxGT: case OP_IdxLT: case OP_IdxGE: return;
+    default: lazypage_observe_row(pCur, 0);
+  }
+}
+
 /* If rows are observed, reads the last leaf of each b-tree that `p` can read. After an insert, the
 ** statement looks for the new rowid there, for example in the index of a child table. */
 static int lazypage_touch_right_edges(Vdbe *p){

@@ -55,6 +55,8 @@ pub struct PartialState {
     pub skipped_tables: BTreeSet<String>,
     /// If set, receives the first rows that are read, each with the root page of its b-tree.
     pub observed_rows: Option<BTreeSet<(u32, RowKey)>>,
+    /// While `observed_rows` is set, receives the first rows that a cursor visits, read or not.
+    pub visited_rows: BTreeSet<(u32, RowKey)>,
 }
 
 #[repr(C)]
@@ -63,6 +65,7 @@ struct ObservedRow {
     record: *const u8,
     record_size: u32,
     root_page: u32,
+    is_read: c_int,
 }
 
 fn has_pending_miss() -> bool {
@@ -126,7 +129,8 @@ pub(crate) unsafe fn control_partial_writes(
                 let record = std::ptr::slice_from_raw_parts(row.record, row.record_size as usize);
                 (row, record.as_ref())
             };
-            if let Some(rows) = &mut state.observed_rows
+            if let Some(read_rows) = &mut state.observed_rows
+                && let rows = if row.is_read == 0 { &mut state.visited_rows } else { read_rows }
                 && rows.len() < MAX_OBSERVED_ROW_COUNT
             {
                 let key = record.map_or(RowKey::Rowid(row.rowid), |it| RowKey::Record(it.to_vec()));

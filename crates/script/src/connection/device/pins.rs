@@ -76,20 +76,29 @@ impl<S: PageSource + 'static> Connection<S> {
         self.get_partial_state().observed_rows = Some(BTreeSet::new());
         let result = self.run_script(script, options);
         let rows = self.get_partial_state().observed_rows.take().unwrap_or_default();
+        let mut unread_rows = std::mem::take(&mut self.get_partial_state().visited_rows);
+        unread_rows.retain(|row| !rows.contains(row));
         let overlay = self.get_overlay();
         let length = overlay.trace.as_ref().map_or(0, |trace| trace.len());
         overlay.max_trace_length = 2 * length - initial_length + MIN_EXTRA_PAGE_COUNT;
-        let result = result.and_then(|execution| match self.touch_rows(rows, options) {
-            Err(error) if !is_terminal_error(&error) => Err(error),
-            _ => Ok(execution),
-        });
+        let result =
+            result.and_then(|execution| match self.touch_rows(rows, unread_rows, options) {
+                Err(error) if !is_terminal_error(&error) => Err(error),
+                _ => Ok(execution),
+            });
         let overlay = self.get_overlay();
         overlay.max_trace_length = u64::MAX;
         overlay.trace.take_if(|_| !was_tracing);
         result
     }
 
-    fn touch_rows(&mut self, rows: BTreeSet<(u32, RowKey)>, options: &RunOptions) -> Result<()> {
+    /// `unread_rows`, such as those of `count(*)`, get the part of the page budget that `rows` leave.
+    fn touch_rows(
+        &mut self,
+        rows: BTreeSet<(u32, RowKey)>,
+        unread_rows: BTreeSet<(u32, RowKey)>,
+        options: &RunOptions,
+    ) -> Result<()> {
         let options = RunOptions { sandbox: options.sandbox, ..RunOptions::default() };
         for row in self.query_catalog(SUPPORT_TABLES_SQL, &options)? {
             // Compiling a trigger connects to its virtual tables, which reads their settings.
@@ -100,11 +109,15 @@ impl<S: PageSource + 'static> Connection<S> {
                 _ => {}
             }
         }
+        [rows, unread_rows].into_iter().try_for_each(|rows| self.run_lookups(rows, &options))
+    }
+
+    fn run_lookups(&mut self, rows: BTreeSet<(u32, RowKey)>, options: &RunOptions) -> Result<()> {
         let mut keys_by_root = BTreeMap::<i64, Vec<RowKey>>::new();
         rows.into_iter()
             .for_each(|(root, key)| keys_by_root.entry(root.into()).or_default().push(key));
         let mut trees_by_table = BTreeMap::<String, Vec<(String, Vec<RowKey>)>>::new();
-        for tree in self.query_catalog(TREES_SQL, &options)? {
+        for tree in self.query_catalog(TREES_SQL, options)? {
             if let [Value::Integer(root), Value::Text(table), Value::Text(name)] = &tree[..]
                 && let Some(keys) = keys_by_root.remove(root)
             {
@@ -113,9 +126,9 @@ impl<S: PageSource + 'static> Connection<S> {
         }
         let mut lookups = Lookups::default();
         for (table, trees) in trees_by_table {
-            self.add_lookups(&table, trees, &options, &mut lookups)?;
+            self.add_lookups(&table, trees, options, &mut lookups)?;
         }
-        let options = RunOptions { discard_rows: true, ..options };
+        let options = RunOptions { discard_rows: true, ..options.clone() };
         for statements in
             [lookups.rows].into_iter().chain(lookups.computed_keys).chain([lookups.overflow_pages])
         {
