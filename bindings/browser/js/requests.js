@@ -6,6 +6,8 @@ import { receiveBytes, receiveEnd } from "../wasm/lazypage.js";
 const MIN_UPLOAD_BYTES_PER_MS = 8;
 /** A browser has this many connections to an HTTP/1.1 server, and a further request waits for one. */
 const MAX_CONNECTION_COUNT = 6;
+/** Each open request holds this shared lock, since the workers of all volumes share those connections. */
+const REQUEST_LOCK_NAME = "lazypage-request";
 
 /** By request id. */
 const controllers = new Map();
@@ -33,18 +35,34 @@ export function abortRequest(id) {
   controllers.delete(id);
 }
 
+/** Holds `REQUEST_LOCK_NAME` until `signal` is aborted. */
+function holdRequestLock(signal) {
+  const aborted = new Promise((resolve) => signal.addEventListener("abort", resolve));
+  navigator.locks.request(REQUEST_LOCK_NAME, { mode: "shared" }, () => aborted).catch(() => {});
+}
+
+async function hasFreeConnection() {
+  const { held } = await navigator.locks.query();
+  return held.filter(({ name }) => name === REQUEST_LOCK_NAME).length < MAX_CONNECTION_COUNT;
+}
+
 async function runRequest(id, url, body, timeoutMs, controller) {
   let timer, cause;
   const restartTimer = (delayMs, onTimeout = () => controller.abort("timeout")) => {
     clearTimeout(timer);
     timer = setTimeout(onTimeout, delayMs);
   };
-  const reportOverdueReply = () => {
-    if (controllers.size >= MAX_CONNECTION_COUNT) return controller.abort("timeout");
+  const reportOverdueReply = async () => {
+    const expiredTimer = timer;
+    const mayStayOpen = await hasFreeConnection().catch(() => false);
+    // Meanwhile, the reply may have begun or the request may have ended.
+    if (timer !== expiredTimer || controller.signal.aborted) return;
+    if (!mayStayOpen) return controller.abort("timeout");
     restartTimer(2 * timeoutMs);
     receiveEnd(id, "timeout");
     onRequestEvent();
   };
+  holdRequestLock(controller.signal);
   uploadBytes += body.length;
   restartTimer(timeoutMs + uploadBytes / MIN_UPLOAD_BYTES_PER_MS, reportOverdueReply);
   try {

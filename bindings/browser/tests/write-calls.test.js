@@ -53,7 +53,8 @@ test("a closed tab's write is queued when the fetch of its pages fails", OPTIONS
   browser.setNetwork("stalled");
   await tab.startCall("execute", APPEND_DIGIT, [7, 4000]);
   await tab.page.close();
-  await waitUntil(async () => (await owner.page.evaluate(() => navigator.locks.query())).held.length === 2);
+  const isWorkerLock = ({ name }) => name !== "lazypage-request";
+  await waitUntil(async () => (await owner.page.evaluate(() => navigator.locks.query())).held.filter(isWorkerLock).length === 2);
   await owner.call("setOffline", true);
   await waitUntil(async () => (await listErrors(owner)).length === 1);
   browser.setNetwork("working");
