@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: partly fixed. An application can still hold an attached volume on its snapshot if it sets a trace or profile callback and then the pragma within one transaction, or if it lacks the extension's trace in a build with SQLITE_OMIT_DEPRECATED. SQLite then calls nothing of the extension.
+Status: partly fixed. An application can still hold an attached volume on its snapshot if it sets a trace or profile callback and then the pragma within one transaction, or if it lacks the extension's trace in a build with SQLITE_OMIT_DEPRECATED. SQLite then calls nothing of the extension. An attempt with the progress handler failed.
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
@@ -48,3 +48,7 @@ The cost falls on a connection that has an attached volume and lacks the extensi
 a callback of the deprecated `sqlite3_trace` or `sqlite3_profile`. One of `sqlite3_trace_v2` stays.
 
 Setting a trace disables the profile callback until the next lock: `known/k69_trace_set_within_transaction`.
+
+## Failed attempt
+The progress handler of K12 was made to restore the mode whenever the newest statement is that pragma. The case then passed. The snapshot still
+stayed if the application prepared another statement before the pragma's last step, or set its own progress handler, so this was not kept.

@@ -1,6 +1,6 @@
 # K70: the extension acknowledges a stale COMMIT that changes no page
 
-Status: partly fixed. An assignment of the current value that neither a callback nor a replay confirms is listed as a read, and `mine` omits it.
+Status: partly fixed. An assignment of the current value that neither a callback nor a replay confirms is listed as a read, and `mine` omits it. The rest has an argument that the extension's interface cannot show it, and no attempt.
 
 ## Found by
 A model tester of the connectors.
@@ -53,3 +53,8 @@ trigger's REPLACE. The case is `extension/rolled_back_change_reverts_concurrent_
 If the replay fails, it runs again with `SET column = column` in each UPDATE whose columns no key, trigger or other clause uses.
 That needs none of the functions in the values, so `known/k70_unconfirmed_assignment_is_omitted` passes. A function in a WHERE
 clause or an INSERT remains, because calling it again would repeat its side effects: `known/k70_own_function_selects_row`.
+
+## Why the rest stays
+Two rows of a WITHOUT ROWID table have the status 'open', and `UPDATE job SET status = 'open' WHERE choose(id)` matches one. Whichever it is,
+the pages, the trace and the counters are equal, and there is no update event. A second call of `choose` may answer differently. So assigning
+either row can overwrite a value that the COMMIT never assigned. The preupdate hook would tell, but is optional and not among an extension's functions.
