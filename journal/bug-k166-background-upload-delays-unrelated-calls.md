@@ -1,6 +1,6 @@
 # K166: a background upload delays unrelated calls
 
-Status: partly fixed. An interactive `strict` transaction still waits, and so does a `strict` write behind a `strict` background write.
+Status: partly fixed. A `strict` write behind a `strict` background write must wait, by the proof below. No attempt was made at the other limits.
 
 ## Found by
 A model tester of the replica and outbox.
@@ -15,11 +15,18 @@ They request a sync, which ends only with the upload.
 A read waits only for the sync that precedes the upload. A `strict` script that commutes with the background scripts is built on
 that snapshot without them, and runs again if one of them commits first.
 
-The rest has no fix in `strict` mode. An interactive transaction may read the background write in any later statement (L1), and pages
-that include an uncommitted write cannot commit before it. A commit ahead of a `strict` background write would make that one stale (W1).
+So is an interactive `strict` transaction, statement by statement (`client/src/sql/transaction/overtaking.rs`). Before the first statement that
+does not commute, it waits for the upload and runs its earlier statements again. It is stale if another device has committed since.
+
+## Limits
+A commit ahead of a `strict` background write would make that one stale (W1), so no fix exists there.
+
+A transaction also waits at `submit`, where no caller could run it again; if its handle has functions of the application, which would be called
+twice; above 1 MiB of SQL and results; and if its connection syncs before each transaction.
 
 ## Cost
-One more round trip for such a write.
+One more round trip for such a write, and one more compilation of each statement.
 
 ## Tests
-In `testing/cases/`: `device/background_upload_delays_unrelated_calls`. `known/k166_interactive_write_waits_for_upload` is expected to fail.
+In `testing/cases/device/`: `background_upload_delays_unrelated_calls`, `interactive_write_overtakes_upload`.
+`known/k166_interactive_write_waits_for_upload` is expected to fail.
