@@ -1,6 +1,6 @@
 # K325: a write from before the first sync is applied twice after a restore
 
-Status: partly fixed. See "Limits": nothing on the servers then shows that the write precedes a restore
+Status: partly fixed. "Proof" shows that the first and the last limit have no fix while an export is a plain SQLite file. No attempt was made at the second
 
 **Found by** a model tester of the core.
 
@@ -18,5 +18,11 @@ one that a slow device clock dates before the restore.
 
 **Limits.** A plain import into a cluster that does not know the name cannot be told from a first import. A rebuild forgets the names of
 purged volumes. A device clock that was ahead at the queueing, past the restore, and has been corrected since, dates the write too late.
+
+**Proof.** Take two histories. In one, the backed-up write commits before the export. In the other, it is never sent, and another device runs
+the same SQL. The exports have equal bytes, which the case checks; the backup and the new cluster are the same too. The write must not
+commit after the first import (B2), and must after the second, which is the ordinary provisioning of a volume from a template. No rule on those
+inputs does both. Likewise, a clock that was ahead leaves the same replica as a correct one at a later time. Only outcome records in
+the export, or the operator's `--restore`, can tell the histories apart.
 
 **Test.** `history/undated_write_repeats_after_import`. `known/k325_import_into_another_cluster` shows the first limit.

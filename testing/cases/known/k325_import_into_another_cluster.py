@@ -17,6 +17,13 @@ with cluster.client.open_replica(volume, directory) as replica:
     assert len(replica.sync().committed) == 1
 cluster.client.export_file(volume, path := cluster.create_path())
 
+# In this history another device has run the same SQL, so the backup's write must commit after an import.
+template = cluster.create_volume("CREATE TABLE payment AS SELECT 0 AS amount")
+cluster.open_replica(template).execute("UPDATE payment SET amount = amount + 5", mode="script")
+cluster.client.export_file(template, template_path := cluster.create_path())
+is_equal = path.read_bytes() == template_path.read_bytes()
+check_result("control: an export without the write has the same bytes", is_equal, is_equal)
+
 other_cluster = Cluster("--shards", 1)
 other_cluster.client.import_file(path, volume)
 with other_cluster.client.open_replica(volume, backup) as replica:
