@@ -11,6 +11,7 @@ mod choice;
 mod database;
 mod deviations;
 mod edits;
+mod forced_cascades;
 mod listing;
 mod pinning;
 mod reads;
