@@ -222,11 +222,13 @@ fn is_removed_by(
 }
 
 /// Returns the rows that `recording` changes, with their current values. A row whose rowid is listed
-/// in `reuses` counts as deleted, unless all its values are those that the device saw.
+/// in `reuses` counts as deleted, unless all its values are those that the device saw. A key may be
+/// a copy of one of `assigned_rowids`, which SQLite has chosen in this write or an earlier one.
 pub(super) fn read_edited_rows(
     scratch: &mut Scratch,
     recording: &Recording,
     reuses: &Reuses,
+    assigned_rowids: &BTreeSet<i64>,
 ) -> Result<Vec<EditedRow>> {
     // The row that has taken the rowid of a `strict` insert is not another version of its row.
     let encode_key = |change: &RowChange| encode_row_key(&change.table, &change.key);
@@ -234,6 +236,7 @@ pub(super) fn read_edited_rows(
     let may_be_assigned = |change: &RowChange| {
         let syntax = recording.statements[change.statement_index as usize].syntax;
         has_assigned_key(change)
+            || matches!(change.key[..], [(_, Value::Integer(it))] if assigned_rowids.contains(&it))
             || recording.script.is_derived()
             || syntax.is_some_and(|it| it.conflict_action == Some("ABORT"))
     };

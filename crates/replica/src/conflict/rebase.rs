@@ -23,7 +23,7 @@ use super::{
     Layer, Resolution, RowCause, RowConflict,
     choice::Choice,
     database::{Scratch, is_script_failure},
-    edits::{EditedRow, read_edited_rows, read_row},
+    edits::{EditedRow, has_assigned_key, read_edited_rows, read_row},
     encode_row_key,
     listing::FailedWrite,
     recording::Recording,
@@ -33,7 +33,7 @@ use super::{
     transitions::merge_listed_changes,
     verification::{CellHistory, verify_chosen_values, verify_retry, verify_row_identities},
 };
-use crate::WriteMode;
+use crate::{WriteMode, dependencies::find_native_rowid};
 
 const SQLITE_CONSTRAINT: i32 = 19;
 
@@ -114,6 +114,8 @@ pub(super) struct Rebase<'a, 'b> {
     colliding_keys: BTreeSet<Vec<u8>>,
     /// The allocated rowids of the inserts that were left out.
     unused_rowids: BTreeSet<i64>,
+    /// The keys that SQLite's own rule has assigned on the device, in the `strict` writes so far.
+    assigned_rowids: BTreeSet<i64>,
     /// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
     discarded_cells: BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
 }
@@ -140,6 +142,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             listed_keys: ListedKeys::default(),
             colliding_keys: BTreeSet::new(),
             unused_rowids: BTreeSet::new(),
+            assigned_rowids: BTreeSet::new(),
             discarded_cells,
         })
     }
@@ -164,6 +167,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let mut rebased = RebasedWrite::default();
         self.reuses.add_write(write);
         let original = Recording::load(self.scratch, write.id)?;
+        let inserts = original.iterate_changes().filter(|change| has_assigned_key(change));
+        self.assigned_rowids
+            .extend(inserts.filter_map(|it| find_native_rowid(&original.script, it)));
         if let Some(choice) = self.choice.filter(|choice| choice.discards_write(write)) {
             // A derived script's DELETE of a reused rowid is listed as a side effect.
             if original.script.has_dependent_rows()
@@ -359,7 +365,8 @@ impl<'a, 'b> Rebase<'a, 'b> {
         rebased: &mut RebasedWrite,
     ) -> Result<()> {
         let reuses = if write.is_unchecked() { &Reuses::default() } else { &self.reuses };
-        rebased.edited_rows = read_edited_rows(self.scratch, original, reuses)?;
+        rebased.edited_rows =
+            read_edited_rows(self.scratch, original, reuses, &self.assigned_rowids)?;
         let is_unused = |(_, value): &(String, Value)| matches!(value, Value::Integer(it) if self.unused_rowids.contains(it));
         rebased.edited_rows.retain(|edited| !edited.row.key.iter().any(is_unused));
         self.listed_keys.assign_keys(&mut rebased.edited_rows);
