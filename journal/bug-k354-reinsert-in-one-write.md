@@ -10,6 +10,7 @@ deleted row for a shown value.
 
 **Fix.** The rebase no longer runs an insert whose key is taken (see also K385). A column of a deleted row never counts as shown.
 
-**Cost.** None known.
+**Cost.** `theirs` is refused for such a write, because its trigger would overwrite the kept value (W21). Since K384 that is also so in
+`strict` mode, where it used to discard the write.
 
 **Test.** `known/k354_reinsert_in_one_write_hides_side_effect`.
