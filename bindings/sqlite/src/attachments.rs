@@ -7,7 +7,7 @@
 use lazypage_core::{Result, bail, error};
 
 use crate::host_connection::{HostConnection, HostSchema};
-use crate::missing_trace::read_locking_mode;
+use crate::missing_trace::{query_and_set_profile, read_locking_mode};
 use crate::registry::find_open_file;
 use crate::words::{Names, strip_keyword};
 
@@ -78,6 +78,20 @@ impl Attachments {
             );
         }
         Ok(())
+    }
+
+    /// Call it before the write lock is granted. If BEGIN locks another durable database too, a
+    /// connection without the trace gets the profile callback. With an attached volume it has that already.
+    pub fn observe_write_targets(&self) {
+        let mut statements = self.connection.iterate_running_statements();
+        if self.is_main_database()
+            && self.others.iter().any(|other| other.is_durable)
+            && statements.any(|it| strip_keyword(&it.read_sql(), "begin").is_some())
+        {
+            _ = self.connection.query_in_file_method(&self.volume, || {
+                query_and_set_profile(self.connection, "EXPLAIN SELECT 1")
+            });
+        }
     }
 
     /// Fails if the transaction may have changed another durable database. SQLite can still roll

@@ -239,6 +239,20 @@ impl HostConnection {
         }
     }
 
+    /// Returns whether a query of `name` in `schema` compiles. No file method may call it.
+    pub fn can_select(self, schema: &HostSchema, name: &str) -> bool {
+        let [schema_name, name] = [&*schema.get_name(), name].map(|it| it.replace('"', "\"\""));
+        let sql =
+            CString::new(format!("SELECT 1 FROM \"{schema_name}\".\"{name}\"")).unwrap_or_default();
+        let (host, mut statement) = (HOST.wait(), std::ptr::null_mut());
+        // SAFETY: the connection is open, and `finalize` accepts a null statement.
+        unsafe {
+            (host.prepare_v2)(self.0, sql.as_ptr(), -1, &mut statement, std::ptr::null_mut());
+            (host.finalize)(statement);
+        }
+        !statement.is_null()
+    }
+
     /// Iterates over the statements that have been stepped and not reset, newest first.
     pub fn iterate_running_statements(self) -> impl Iterator<Item = RunningStatement> {
         let host = HOST.wait();

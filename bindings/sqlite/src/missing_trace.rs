@@ -8,7 +8,7 @@ use lazypage_core::Result;
 use crate::HOST;
 use crate::attachments::restore_locking_modes;
 use crate::host_connection::HostConnection;
-use crate::trace::probe_trace;
+use crate::trace::{probe_trace, record_write_target};
 use crate::words::{has_keyword, strip_keyword};
 
 /// The oldest SQLite whose `sqlite3_serialize` is known to fail if it cannot read a page.
@@ -33,7 +33,12 @@ pub fn may_start_serialization(connection: HostConnection) -> bool {
 /// Returns the default locking mode. Without the trace, it sets a profile callback that notices a change
 /// of that mode. `sqlite3_trace_v2` disables such a callback, so each transaction sets it again.
 pub fn read_locking_mode(connection: HostConnection) -> Result<String> {
-    let (mode, is_traced) = probe_trace(|| connection.query_text("PRAGMA locking_mode"));
+    query_and_set_profile(connection, "PRAGMA locking_mode")
+}
+
+/// Returns the first value of `sql`, and sets the profile callback unless the trace has reported `sql`.
+pub fn query_and_set_profile(connection: HostConnection, sql: &str) -> Result<String> {
+    let (value, is_traced) = probe_trace(|| connection.query_text(sql));
     let mut statements = connection.iterate_running_statements();
     // VACUUM suspends the trace.
     if !is_traced
@@ -42,13 +47,14 @@ pub fn read_locking_mode(connection: HostConnection) -> Result<String> {
     {
         connection.set_profile_callback(handle_statement_end);
     }
-    mode
+    value
 }
 
 unsafe extern "C" fn handle_statement_end(db: *mut c_void, sql: *const c_char, _duration_ns: u64) {
     // SAFETY: SQLite passes the text of a statement of `db`, on which this thread is running.
     let (connection, sql) = unsafe { (HostConnection::new(db), CStr::from_ptr(sql)) };
     _ = catch_unwind(AssertUnwindSafe(|| {
+        record_write_target(db, connection, || sql.to_string_lossy().into_owned());
         restore_locking_modes(connection, &sql.to_string_lossy())
     }));
 }

@@ -84,6 +84,11 @@ pub struct RowLog {
     expected_total_changes: Option<i64>,
     /// Whether the trace has reported the statement that commits, and so all earlier ones.
     is_commit_traced: bool,
+    /// The result of `sqlite3_total_changes` after the last statement.
+    previous_total_changes: i64,
+    /// Whether a statement whose target is a table or view of the volume has changed a row.
+    /// It is maintained only while another durable database is locked for writing.
+    pub is_write_target: bool,
     pub untraced_reads: UntracedReadDetector,
     untraced_triggers: UntracedTriggerDetector,
     script_queries: BTreeSet<Arc<str>>,
@@ -107,7 +112,12 @@ pub struct TransactionLog {
 }
 
 /// Returns the database of the table that `sql` writes, if a transaction has locked several for writing.
-fn find_written_schema(connection: HostConnection, sql: &str) -> Option<String> {
+/// With `includes_views` it may compile a query, so the caller must hold no lock of a [`RowLog`].
+pub fn find_written_schema(
+    connection: HostConnection,
+    sql: &str,
+    includes_views: bool,
+) -> Option<String> {
     let mut schemas = (!connection.is_autocommit()).then(|| connection.list_schemas())?;
     if schemas.iter().filter(|schema| schema.has_write_lock).count() < 2 {
         return None;
@@ -116,13 +126,16 @@ fn find_written_schema(connection: HostConnection, sql: &str) -> Option<String> 
     schemas.swap(0, 1);
     let WriteStatement { table, schema, .. } = WriteStatement::parse(sql)?;
     let find_schema = || schemas.iter().find(|schema| connection.has_table(schema, &table));
-    schema.or_else(|| Some(find_schema()?.get_name().into()))
+    let find_view =
+        || schemas.iter().find(|it| includes_views && connection.can_select(it, &table));
+    schema.or_else(|| Some(find_schema().or_else(find_view)?.get_name().into()))
 }
 
 impl RowLog {
     /// Call it when the connection takes the write lock.
     pub fn begin_write(&mut self, connection: HostConnection) {
         self.expected_total_changes = Some(connection.get_counters().total_changes);
+        self.previous_total_changes = connection.get_counters().total_changes;
         self.is_commit_traced = false;
         let has_running_write =
             connection.iterate_running_statements().any(|it| self.is_current_write(it));
@@ -153,6 +166,13 @@ impl RowLog {
             && self.trigger_names.is_empty()
             && writes.all(|write| write.schema_name.is_some());
         is_known.then_some(false)
+    }
+
+    /// Returns whether the write transaction has changed a row since the previous call.
+    pub fn update_total_changes(&mut self, connection: HostConnection) -> bool {
+        let total_changes = connection.get_counters().total_changes;
+        std::mem::replace(&mut self.previous_total_changes, total_changes) != total_changes
+            && self.expected_total_changes.is_some()
     }
 
     pub fn has_events(&self) -> bool {
@@ -239,7 +259,8 @@ impl RowLog {
         self.untraced_triggers.handle_next_statement(connection.get_counters());
         let counters = is_traced.then(|| connection.get_counters());
         let text = BoundSql { counters, ..write.read_bound_sql(MAX_PARAMETER_BYTES) };
-        let schema_name = is_traced.then(|| find_written_schema(connection, &text.sql)).flatten();
+        let schema_name =
+            is_traced.then(|| find_written_schema(connection, &text.sql, false)).flatten();
         let schema_name = schema_name.map(|name| self.intern_text(&name));
         self.add_statement(text, true);
         if let Some(statement) = self.statements.last_mut() {

@@ -204,8 +204,9 @@ impl ReplicaSource {
         // In doubt the change is the volume's, unless that would refuse a write of another file alone.
         let may_be_own_change = || {
             !attachments.has_other_changes()
-                || (row_log.has_written_schema(&attachments.volume.get_name()))
-                    .unwrap_or_else(|| attachments.check_single_database().is_ok())
+                || (row_log.has_written_schema(&attachments.volume.get_name())).unwrap_or_else(
+                    || row_log.is_write_target || attachments.check_single_database().is_ok(),
+                )
         };
         self.is_locked_by_statement
             || connection.find_running_write().is_some()
@@ -281,6 +282,7 @@ impl ReplicaSource {
             self.registration.get_shared().sync_implicitly()?;
         }
         self.open_writer(base_version)?;
+        self.read_attachments()?.observe_write_targets();
         self.write_guard = write_guard;
         self.is_locked_by_statement = !self.get_connection().is_autocommit();
         self.registration.connection.row_log.lock().begin_write(self.get_connection());

@@ -16,8 +16,10 @@ use crate::attachments::restore_locking_modes;
 use crate::connection::ConnectionState;
 use crate::host_connection::{HostConnection, RunningStatement};
 use crate::page_inspections::is_page_inspection;
+use crate::registry::find_open_file;
 #[cfg(doc)]
 use crate::row_log::RowLog;
+use crate::row_log::find_written_schema;
 use crate::untraced_reads::load_schema_after_begin;
 
 const SQLITE_TRACE_STMT: c_uint = 1;
@@ -60,6 +62,27 @@ pub fn record_untraced_read(db: *mut c_void) {
     }
 }
 
+/// Sets [`RowLog::is_write_target`]. Call it at the end of a statement of `db`.
+pub fn record_write_target(
+    db: *mut c_void,
+    connection: HostConnection,
+    read_sql: impl FnOnce() -> String,
+) {
+    let mut has_changed_row = false;
+    for (_, state) in VOLUMES.read().range([db.addr(), 0]..=[db.addr(), usize::MAX]) {
+        has_changed_row |= state.row_log.lock().update_total_changes(connection);
+    }
+    let mut schemas = if has_changed_row { connection.list_schemas() } else { return };
+    schemas.retain(|schema| schema.is_durable && schema.has_write_lock);
+    if schemas.len() > 1
+        && let Some(name) = find_written_schema(connection, &read_sql(), true)
+        && let Some(schema) = schemas.iter().find(|it| it.get_name().eq_ignore_ascii_case(&name))
+        && let Ok((_, state)) = find_open_file(schema.name_address)
+    {
+        state.row_log.lock().is_write_target = true;
+    }
+}
+
 /// # Safety
 /// `db` is open.
 pub unsafe fn install_trace(db: *mut c_void) {
@@ -93,6 +116,7 @@ unsafe extern "C" fn handle_event(
         let keys = [db.addr(), 0]..=[db.addr(), usize::MAX];
         if event == SQLITE_TRACE_PROFILE && VOLUMES.read().range(keys.clone()).next().is_some() {
             load_schema_after_begin(connection, statement);
+            record_write_target(db, connection, || statement.read_sql());
         }
         for (_, state) in VOLUMES.read().range(keys) {
             if event == SQLITE_TRACE_STMT {

@@ -16,6 +16,10 @@ TRIGGER_SQL = f"{TEMPORARY_SQL}; CREATE TRIGGER reopen AFTER INSERT ON log BEGIN
 HIDING_SQL = SETUP_SQL.replace("CREATE", "CREATE TEMP")
 ATTACH_SQL = """ATTACH 'file:{}?vfs=unix' AS other; PRAGMA other.journal_mode = WAL;
     CREATE TABLE other.log(body PRIMARY KEY) WITHOUT ROWID"""
+VIEW_SQL = "CREATE VIEW {0}.{1} AS SELECT 1; CREATE TRIGGER {0}.redirect INSTEAD OF INSERT ON {1}"
+OWN_VIEW_SQL = f"{VIEW_SQL.format('main', 'request')} BEGIN {UPDATE_SQL}; END; {ATTACH_SQL}"
+OTHER_VIEW_SQL = f"{ATTACH_SQL}; {VIEW_SQL.format('other', 'request')} BEGIN {LOG_SQL}; END"
+REQUEST_SQL = "INSERT INTO request VALUES (1)"
 
 cluster = Cluster()
 for name, earlier_sql, sql, has_own_trace, is_refused in [
@@ -25,6 +29,13 @@ for name, earlier_sql, sql, has_own_trace, is_refused in [
     ("temporary table too", TEMPORARY_SQL, f"{UPDATE_SQL}; {LOG_SQL}", False, True),
     ("temporary trigger", TRIGGER_SQL, LOG_SQL, False, True),
     ("attached file", ATTACH_SQL, UPDATE_SQL, False, True),
+    ("attached file, own trace", ATTACH_SQL, UPDATE_SQL, True, True),
+    ("both files, own trace", ATTACH_SQL, f"{UPDATE_SQL}; {LOG_SQL}", True, True),
+    ("view", OWN_VIEW_SQL, REQUEST_SQL, False, True),
+    ("view, own trace", OWN_VIEW_SQL, REQUEST_SQL, True, True),
+    ("only an attached view", OTHER_VIEW_SQL, REQUEST_SQL, False, False),
+    ("only an attached view, own trace", OTHER_VIEW_SQL, REQUEST_SQL, True, False),
+    ("no match, own trace", ATTACH_SQL, f"{LOG_SQL}; {UPDATE_SQL} AND 0", True, False),
     ("hidden table", HIDING_SQL, UPDATE_SQL.replace("job", "MAIN.job"), False, True),
     ("only a temporary table", TEMPORARY_SQL, LOG_SQL, False, False),
     ("only the hiding table", HIDING_SQL, "UPDATE job SET status = 1", False, False),
