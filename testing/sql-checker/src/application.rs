@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
     Client, DeviceStore, EarlyRows, Error, ErrorKind, Lsn, MemoryStore, ReadOptions, ReadToken,
-    Replica, ReplicaOptions, Result, SyncReport, WriteState, parse_script,
+    Replica, ReplicaOptions, Result, SyncReport, parse_script,
 };
 use lazypage_core::Access;
 use lazypage_history::{ReplicaRecorder, event::Timestamp, read_clock};
@@ -270,9 +270,7 @@ impl<M: Machine> Application<M> {
             if outbox.is_empty() {
                 break;
             }
-            for entry in outbox.iter().filter(|entry| entry.state == WriteState::Blocked) {
-                self.workload.log.lock().get_fate(entry.transaction_id).was_blocked = true;
-            }
+            self.record_possible_blockers(&outbox);
             self.handle_refusal(&outbox)?;
         }
         self.sync_once()?;

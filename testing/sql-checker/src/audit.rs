@@ -50,7 +50,6 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     if has_reached_head {
         assert!(observer.snapshots.keys().last() == Some(&logged_lsn), "P1: the log has a gap");
         audit.check_outcomes();
-        audit.check_dependencies();
     }
     let mut previous = None::<PlainDatabase>;
     for (&lsn, pages) in observer.snapshots.range(..=logged_lsn) {
@@ -66,6 +65,7 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     }
     // A view can show a commit that the observer has missed.
     if has_reached_head {
+        audit.check_dependencies();
         audit.check_views();
     }
     audit.check_listed_conflicts();

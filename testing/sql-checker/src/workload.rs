@@ -61,9 +61,9 @@ pub struct Write {
     pub local_changes: Option<Changes>,
     /// The tag of each existing row that those changes alter or newly reference.
     pub named_rows: Vec<(RowKey, Value)>,
-    /// The writes that were queued without an error when it was submitted, except those from which
-    /// a resolution may already have removed changes.
-    pub seen_writes: Vec<WriteIndex>,
+    /// The writes that were queued without an error when it was submitted, each with the number of its
+    /// resolutions at that time.
+    pub seen_writes: Vec<(WriteIndex, usize)>,
     pub fate: Fate,
 }
 
@@ -74,8 +74,9 @@ pub struct Fate {
     pub repetition_count: usize,
     /// The application asked by name for a run on newer data, without checks.
     pub was_forced: bool,
-    /// The outbox has listed it as blocked, so only a call of the application can queue it again.
-    pub was_blocked: bool,
+    /// The writes that the outbox listed before it while it was blocked, each with its
+    /// `repetition_count` at the first such time.
+    pub possible_blockers: BTreeMap<WriteIndex, usize>,
     pub resolutions: Vec<ConflictResolution>,
     /// The application was told that the write was not applied, and then gave it up.
     pub is_abandoned: bool,
@@ -90,13 +91,6 @@ pub struct Fate {
     pub rowid_sequences: Vec<RowidSequence>,
     /// The answer of the servers at the end.
     pub outcome: Option<Outcome>,
-}
-
-impl Fate {
-    /// Returns whether a resolution has kept theirs for any row.
-    pub fn has_kept_theirs(&self) -> bool {
-        self.resolutions.iter().any(|it| it.row_resolutions.contains(&Resolution::KeepTheirs))
-    }
 }
 
 impl Write {

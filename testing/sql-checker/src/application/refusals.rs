@@ -60,6 +60,20 @@ fn has_no_remaining_change(
 }
 
 impl<M: Machine> Application<M> {
+    pub(super) fn record_possible_blockers(&self, outbox: &[OutboxWrite]) {
+        let (mut log, mut earlier_writes) = (self.workload.log.lock(), Vec::new());
+        for entry in outbox {
+            let index = log.find_write_index(entry.transaction_id);
+            let fate = &mut log.writes[index].fate;
+            if entry.state == WriteState::Blocked {
+                for &(earlier_index, count) in &earlier_writes {
+                    fate.possible_blockers.entry(earlier_index).or_insert(count);
+                }
+            }
+            earlier_writes.push((index, fate.repetition_count));
+        }
+    }
+
     /// Acts on the first write of `outbox` that is not queued. The device has just synced.
     pub(super) fn handle_refusal(&mut self, outbox: &[OutboxWrite]) -> Result<()> {
         let Some(entry) = outbox.iter().find(|entry| entry.state != WriteState::Queued) else {

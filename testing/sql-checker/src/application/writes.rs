@@ -73,8 +73,9 @@ impl<M: Machine> Application<M> {
             self.view = view.clone();
         }
         let queued = self.list_outbox_writes().into_iter().filter(|(_, is_live)| *is_live);
-        let mut seen_writes = Vec::from_iter(queued.map(|(index, _)| index));
-        seen_writes.retain(|index| !self.workload.log.lock().writes[*index].fate.has_kept_theirs());
+        let seen_writes = Vec::from_iter(queued.map(|(index, _)| {
+            (index, self.workload.log.lock().writes[index].fate.resolutions.len())
+        }));
         let write_number = {
             let mut log = self.workload.log.lock();
             log.generated_count += 1;

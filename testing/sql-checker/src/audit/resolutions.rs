@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Returns the key of `row`, unless its table is internal.
-fn find_row_key(content: &Content, row: &RowConflict) -> Option<RowKey> {
+pub(super) fn find_row_key(content: &Content, row: &RowConflict) -> Option<RowKey> {
     let name = if row.table == RENAMED_PART_TABLE { "part" } else { &row.table };
     let table = *content.columns.get_key_value(name)?.0;
     match (&row.key[..], table) {
