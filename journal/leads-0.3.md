@@ -1,16 +1,18 @@
 # Leads that have no case
 
-Model testers and fixers reported these while they checked K290 to K359. None has been minimized or fixed.
+Model testers and fixers reported these while they checked K290 and later bugs. None has been minimized or fixed.
 
 | Area | Observation |
 | --- | --- |
-| Outbox | A write with a supplied id that names a void rowid is discarded before a sync. No error is shown, and a later DELETE by that rowid removes another row (K324; 12 of 12). |
-| Outbox | By reading: the retry of an undated refused write is dated to its copy's first sync, so another copy's retry can expire before it. `void_rows` keeps 1,024 names. |
-| Resolution | `theirs` commits a completion that is in one write with the claim that it read, or whose read is listed without a key (K305). |
-| Resolution | In `strict` mode, `theirs` after UPDATE, REPLACE and UPDATE of a deleted row commits the REPLACE's value. |
-| Resolution | A key that is changed and changed back is listed as deleted, and `theirs` drops uncontested edits. |
-| Resolution | `mine` repeats without end after `get_or_create` on two devices, and after a `strict` delete and reinsert of a replaced row. |
+| Outbox | By reading: `void_rows` keeps 1,024 names. |
+| Outbox | `INSERT ... SELECT ... INDEXED BY i LIMIT 1`, without ORDER BY, overtakes a background update of the indexed column. |
+| Offline SQL | Row writes without their pages made every table unreadable in 4 of 490 random runs. A `strict` VACUUM fails with "VACUUM is allowed only in strict mode". |
+| Pins | By reading: two concurrent traces can end out of order, which leaves a new pin's pages unprotected until the next sync. |
+| Resolution | `mine` repeats without end after `get_or_create` on two devices. |
 | Resolution | A supplied total commits while a trigger's copy of it stays (K219). A force is refused if a child's rowid is taken (K299). |
-| Extension | An offline COMMIT that swaps UNIQUE values cannot be queued. |
-| Servers | Simulation `operations`, seed 1043 near `141ec600`: leadership alternates without end. |
-| Servers | `volume list` can fail in a storage outage after a rebuild (K298). A rebuild before the first upgraded start loses the revocations of 0.1.0. |
+| Extension | An offline autocommit write does not check what an open cursor has read. A LIMIT with a REAL parameter and no ORDER BY misses reordered rows. |
+| Extension | A progress handler of the application with interval 1 can make COMMIT report `interrupted` after it has committed. `theirs` does not renumber a taken rowid. |
+| Extension | By reading: a query of a WITHOUT ROWID table that only a trigger changed may be compared on the base alone. |
+| Clients | The browser takes `basedOn: undefined` as no token. `sync_and_query` drops `was_reset` if its query fails. `lazypage sql --mode script` prints no rows for RETURNING inside BEGIN. |
+| Transport | By reading: hedging continues past a slow `Undecided` reply until the call's timeout. |
+| Servers | Simulation `operations`, seed 1043 near `141ec600`: leadership alternates without end. It did not recur on two later commits. |
