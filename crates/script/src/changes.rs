@@ -174,13 +174,16 @@ impl ChangeTracker {
     pub fn choose_rowid(
         &mut self,
         root_page: u32,
+        is_direct: bool,
         is_taken: impl FnMut(i64) -> Result<bool>,
     ) -> Result<Option<i64>> {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return Ok(None) };
         let is_avoided =
             |rowid| self.effects.as_ref().is_some_and(|it| it.is_rowid_avoided(table, rowid));
-        let rowid = self.rowids.choose_rowid(table, is_taken, is_avoided)?;
+        let is_surplus = !is_direct
+            && self.effects.as_ref().is_some_and(|it| it.has_shown_only_values_clause(table));
+        let rowid = self.rowids.choose_rowid(table, is_surplus, is_taken, is_avoided)?;
         if let Some((effects, rowid)) = self.effects.as_mut().zip(rowid)
             && !table.is_ordinary()
         {

@@ -100,6 +100,8 @@ pub struct EffectTracker {
     virtual_rowids: BTreeMap<u32, (i64, i64)>,
     shown_rows: Vec<ShownRow>,
     shown_inserts: BTreeMap<ShortHash, ShownInsert>,
+    /// Whether an earlier run has recorded `shown_inserts`, even if it is empty.
+    has_listed_inserts: bool,
     pub kept_rowids: KeptRowids,
     /// Describes the next insert, unless no hook reports it.
     insert_source: Option<InsertSource>,
@@ -157,6 +159,7 @@ impl EffectTracker {
                 && !options.skip_row_guards
                 && script.statements.iter().any(|statement| statement.expect.is_none()),
             lacks_read_token: options.mode == RunMode::Verify && script.based_on.is_none(),
+            has_listed_inserts: script.has_listed_inserts() && !options.mode.is_recording(),
             shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),
             ..Self::default()
         })
@@ -187,6 +190,14 @@ impl EffectTracker {
         !self.kept_rowids.is_empty()
             && (self.kept_rowids.get(&self.locate_insert(hash_name(&table.name))))
                 .is_some_and(|kept| !kept.contains(&rowid))
+    }
+
+    /// Returns whether the device has given the statement's reserved rowids in `table` only to rows of
+    /// its VALUES clause.
+    pub fn has_shown_only_values_clause(&self, table: &Table) -> bool {
+        self.has_listed_inserts
+            && self.is_of_values_clause(table, true)
+            && !self.shown_inserts.contains_key(&self.locate_insert(hash_name(&table.name)))
     }
 
     pub fn add_random_number(&mut self, number: u64) {

@@ -1,8 +1,8 @@
 //! Chooses the rowids that SQLite would assign in a `checked` or `script` write.
 //!
 //! Invariant: the id of a row depends only on the script, on its statement, and on how many rows
-//! that statement has inserted into the same table before. Only substitutes, ids in the surplus lane
-//! and numbers of sequential tables depend on the data.
+//! that statement has inserted into the same table before, apart from those of triggers that the device
+//! has not shown. Only substitutes, ids in the surplus lane and numbers of sequential tables depend on the data.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -136,10 +136,11 @@ impl RowidAssigner {
     ///
     /// SQLite inserts it without a uniqueness check, which would replace a row and corrupt its
     /// indexes. So `is_taken` has been false for it. `is_avoided` selects the reserved ids that the
-    /// device has shown for other rows.
+    /// device has shown for other rows. A row that `is_surplus` leaves the next reserved id to the next row.
     pub fn choose_rowid(
         &mut self,
         table: &Table,
+        is_surplus: bool,
         mut is_taken: impl FnMut(i64) -> Result<bool>,
         is_avoided: impl Fn(i64) -> bool,
     ) -> Result<Option<i64>> {
@@ -153,7 +154,11 @@ impl RowidAssigner {
         });
         let cursor = &mut self.cursors[index];
         let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
-        cursor.row_count += 1;
+        let is_surplus = is_surplus
+            && !is_sequential
+            && self.recorded_count.is_some()
+            && self.explicit_rowids.is_none();
+        cursor.row_count += u64::from(!is_surplus);
         if row_index == 0 && (is_sequential || self.lists_final_tables) {
             let tag = ColumnTag::from_name(&table.owner);
             match (is_sequential, sequence.reservation.final_tables.contains(&tag)) {
@@ -188,7 +193,7 @@ impl RowidAssigner {
             if !reserved_rowid.is_none_or(is_assignable) {
                 return Err(create_conflict(ConflictKind::RowsChanged, table, None));
             }
-        } else if self.recorded_count.is_none_or(|count| row_index < count.into()) {
+        } else if !is_surplus && self.recorded_count.is_none_or(|count| row_index < count.into()) {
             if let Some(allocator) = &self.allocator
                 && sequence.get_reserved_rowid(position).is_none()
             {
@@ -267,7 +272,7 @@ impl RowidAssigner {
     /// Returns the id that the running statement has received last in `table`.
     pub fn get_latest_rowid(&self, table: &Table) -> Option<AssignedRowid> {
         let cursor = self.cursors.iter().find(|cursor| cursor.root_page == table.root_page)?;
-        let row_index = (cursor.row_count - 1).try_into().unwrap_or(u32::MAX);
+        let row_index = cursor.row_count.saturating_sub(1).try_into().unwrap_or(u32::MAX);
         cursor.latest.map(|(rowid, _)| AssignedRowid { row_index, rowid })
     }
 

@@ -1,4 +1,5 @@
-"""K335: a `script` INSERT of two rows is queued. Another device adds a trigger that inserts a third.
+"""K335: a `script` INSERT of two rows is queued. A trigger inserts a third, until
+another device drops it.
 
 Expected (W17): each row commits with the rowid that the device has shown.
 """
@@ -7,16 +8,17 @@ from support import Cluster, check_result, exit_with_status
 
 READ_SQL = "SELECT id FROM task WHERE name = 'repair'"
 cluster = Cluster()
-volume = cluster.create_volume("CREATE TABLE task(id INTEGER PRIMARY KEY, name)")
+volume = cluster.create_volume(
+    """CREATE TABLE task(id INTEGER PRIMARY KEY, name);
+    CREATE TRIGGER add_call AFTER INSERT ON task WHEN new.name = 'inspect'
+    BEGIN INSERT INTO task(name) VALUES ('call'); END"""
+)
 with cluster.open_replica(volume) as replica:
     replica.query(READ_SQL)
     replica.set_offline(True)
     replica.execute("INSERT INTO task(name) VALUES ('inspect'), ('repair')", mode="script")
     shown_rows = replica.query(READ_SQL).rows
-    cluster.open_replica(volume).execute(
-        """CREATE TRIGGER add_call AFTER INSERT ON task WHEN new.name = 'inspect'
-        BEGIN INSERT INTO task(name) VALUES ('call'); END"""
-    )
+    cluster.open_replica(volume).execute("DROP TRIGGER add_call")
     replica.set_offline(False)
     replica.sync()
 rows = cluster.read_committed_rows(volume, READ_SQL)

@@ -130,11 +130,16 @@ impl Script {
         reservation.shown_inserts.as_ref().map_or(&[], |inserts| &inserts.0)
     }
 
+    /// Returns whether [`Self::get_shown_inserts`] is known to be complete. Release 0.2.0 listed none.
+    pub fn has_listed_inserts(&self) -> bool {
+        matches!(&self.rowids, RowidSource::Reserved(it) if it.shown_inserts.is_some() && !it.final_tables.is_empty())
+    }
+
     /// Sets the result of [`Self::get_shown_inserts`], if the script has a reservation.
     pub fn set_shown_inserts(&mut self, inserts: Vec<ShownInsert>) {
         if let RowidSource::Reserved(reservation) = &mut self.rowids {
-            reservation.shown_inserts =
-                (!inserts.is_empty()).then(|| Box::new(ShownInserts(inserts)));
+            let is_listed = !inserts.is_empty() || !reservation.final_tables.is_empty();
+            reservation.shown_inserts = is_listed.then(|| Box::new(ShownInserts(inserts)));
         }
     }
 }

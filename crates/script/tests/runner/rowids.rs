@@ -239,7 +239,8 @@ fn shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin() {
     for (trigger_sql, sql, concurrent_sql, expected_count) in [
         ("", tasks, edit, 3),
         ("", tasks, duplicate, 2),
-        ("", tasks, after, 1),
+        ("", tasks, after, 3),
+        ("", tasks, before, 3),
         (after, tasks, edit, 4),
         (after, tasks, replace, 2),
         (after, tasks, duplicate, 0),
