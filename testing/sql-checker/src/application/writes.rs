@@ -60,6 +60,19 @@ impl<M: Machine> Application<M> {
         }
     }
 
+    /// Returns whether the write `id` contains a key that an earlier write has shown, and that the commit of
+    /// that write was free to omit. Without a supplied id, its submission would have failed instead.
+    fn is_blocked_by_void_row(&self, id: TransactionId) -> bool {
+        let (outbox, log) = (self.get_replica().list_outbox(), self.workload.log.lock());
+        let error =
+            outbox.iter().find(|it| it.transaction_id == id).and_then(|it| it.error.as_ref());
+        let Some(error) = error.filter(|it| it.kind == ErrorKind::Blocked) else { return false };
+        self.own_writes.iter().map(|index| &log.writes[*index]).any(|earlier| {
+            (earlier.mode == WriteMode::Script || earlier.fate.repetition_count > 0)
+                && error.message.contains(&format!("a key that write {} has shown", earlier.id))
+        })
+    }
+
     pub(super) fn run_write(&mut self, is_offline: bool) -> Result<()> {
         let mut options = self.draw_options(is_offline);
         let (based_on, read_token) = self.screen.take().filter(|_| self.random.random()).unzip();
@@ -130,6 +143,9 @@ impl<M: Machine> Application<M> {
         let outbox = self.list_outbox_writes();
         let is_withdrawn = outbox.contains(&(index, false));
         let has_blocker = self.may_have_discarded_write
+            || (is_withdrawn
+                && options.transaction_id.is_some()
+                && self.is_blocked_by_void_row(id))
             || outbox.iter().any(|(it, is_live)| *it != index && !is_live);
         let changes = (view_before.as_ref().zip(view_after))
             .filter(|(before, after)| before.0 == after.0)

@@ -1,6 +1,6 @@
 //! A device shows its snapshot (P3), with every write of its own that the snapshot lacks (P9).
 
-use super::Audit;
+use super::{Audit, Outcome};
 use crate::{content::Changes, workload::View};
 
 impl Audit<'_> {
@@ -34,7 +34,15 @@ impl Audit<'_> {
             let fate = &self.log.writes[**index].fate;
             fate.is_shared || fate.may_be_dropped
         };
-        if acknowledged.iter().any(is_uncertain) {
+        // A write that changed nothing on a later snapshot can change this one.
+        let has_unknown_changes = |index: &usize| {
+            let write = &self.log.writes[*index];
+            !write.is_checked()
+                && matches!(write.fate.outcome, Some(Outcome::Unchanged { lsn, .. }) if lsn > view.lsn)
+        };
+        if acknowledged.iter().any(is_uncertain)
+            || view.finished_writes.iter().any(has_unknown_changes)
+        {
             return None;
         }
         let queued =
