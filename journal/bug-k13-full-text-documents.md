@@ -1,6 +1,6 @@
 # K13: full-text tables without content lose updates
 
-Status: partly fixed. An equal row with a reused rowid is still missed after a commit that lists no rowids, which has no fix, and in the cases under "Remaining"
+Status: partly fixed. An equal row with a reused rowid is still missed in the cases under "Remaining", which says for each whether it has a proof or a failed attempt
 
 Found by the developers, and reproduced by a model tester of the known issues. A document was overwritten under a
 trigger or after `optimize`, an external-content index kept stale words, and DROP ignored new documents.
@@ -31,8 +31,18 @@ A model tester of this fix found that a conflict omitted the assignments, so a r
 Behind any `strict` write of its device, a write ignored all assignments. It now ignores only those up to the LSN of the last such write
 that assigns a rowid (`runner/equal_row_behind_own_strict_write`). A conflict lists the LSN of each assignment for that.
 
-**Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
-the pages of a commit that left it alone (`known/k13_equal_row_after_vacuum`). Refusing every possible reuse would refuse
-each queued UPDATE after any extension commit. Only values decide, too, where the server cannot tell whether the device
-saw the assignment: in a sequential table, and at an LSN that the device's own stale `strict` insert would have had or followed. The history
-keeps the last 128 reassignments of a table, and the first consecutive range of each commit.
+A commit that lists no rowids erased the history. It now keeps it, and counts as a delete of every rowid that a listed commit has assigned. A write
+keeps its assignments across its own VACUUM, and lists up to 8 ranges of them for a table. The server lists the numbers of a sequential table, and a write ignores the assignments up to
+its device's last such commit. The cost is one range for each table with an assignment. If the extension copies an old database over a volume, an edit of a
+row whose reuse that undoes conflicts. Tests: `runner/reassignment_beside_unknown_commit`, `runner/equal_row_of_sequential_table`.
+
+**Remaining.**
+
+| Case | Proof or failed attempt |
+| --- | --- |
+| The extension inserts the new row (`known/k13_equal_row_of_extension`) | No general fix: a commit of pages that deletes a row and inserts an equal one has the pages of a commit that left it alone. Refusing every possible reuse would refuse each queued UPDATE after any such commit. Making the extension list its rowids was not attempted. |
+| A commit that lists no rowids deletes a row whose rowid no listed commit has assigned | A first version listed every assignment after such a commit. It passed its cases, and was withdrawn by reasoning alone: a write with an older supplied id would conflict on any appended row. |
+| Over 128 later reassignments (`known/k13_more_reassignments_than_the_history_keeps`), or over 8 ranges in a commit | An attempt merged the closest old ranges instead of dropping one. That case passed, but after 136 reassignments an edit of a row that nobody had touched was refused. An exact answer needs a bit for each rowid, so no bounded history has it. |
+| The new row has an explicit id | An attempt took every listed reuse for a reassignment. It refused an edit after a REPLACE that saved the same row, and the edit of an untouched row too. |
+| An earlier release queued the write | Not examined, and no case shows it. |
+| The assignment precedes the LSN of the device's own `strict` or sequential insert, which its snapshot lacks | An attempt ignored a queued `strict` insert if the write did not require it. It had no effect: the edit is blocked with the stale insert, and keeps its bound when that is retried. Changing the bound at the retry was not attempted. |

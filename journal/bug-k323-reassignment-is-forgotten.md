@@ -1,6 +1,6 @@
 # K323: a later rollback or REPLACE erases a reassignment
 
-Status: partly fixed. After `volume restore`, only values decide, which is the limit of K13
+Status: fixed. What remains belongs to K13: a new row with an explicit id, and a restore that removes a row whose rowid no listed commit has assigned
 
 ## Found by
 A model tester of the core.
@@ -20,10 +20,10 @@ assignment only if its commit has not deleted that rowid too.
 A first attempt let no insert erase one. A device's own queued insert of a free rowid then made its next write conflict. So if one commit deletes
 the new row and another inserts an equal one under an explicit id, only values decide.
 
-The restore was not attempted. It lists no rowids and resets the history, like the other commits of pages in K13.
+A restore counts as a delete of every assigned rowid, so a later assignment of one is listed. It drops the earlier reassignments, since it can bring their rows back.
 
 ## Cost
 If a commit inserts a reassigned rowid and deletes rows around it, an edit of that row that was queued before the reassignment conflicts.
 
 ## Tests
-`reassignment_is_forgotten_only_by_its_own_rollback`, and `runner/reassignment_is_forgotten`.
+`reassignment_is_forgotten_only_by_its_own_rollback`, `runner/reassignment_is_forgotten`, and `runner/reassignment_beside_unknown_commit`.

@@ -1,6 +1,6 @@
 # K63: a shown rowid commits on another row
 
-Status: partly fixed. A write can still reach another row by a computed random key that a run with another seed stores too. For n rows and k possible values, that has a probability of about n / k.
+Status: partly fixed. A write can still reach another row by a computed random key that a run with another seed stores too. For n rows and k possible values, that has a probability of about n / k. An attempt at that part failed.
 
 ## Found by
 A model tester of other reports' leads.
@@ -39,6 +39,10 @@ Identifying a row by all its values replaced rowids after an unrelated edit of t
 without a moved row now keep their ids. That second fix could not tell an edited row
 from a replaced one, and guarded only random primary keys. A model checker found three faults in the third fix: it took cubic time for a long
 VALUES subquery, took a copied UUID for a random one, and missed the sources of triggers, lookups and recursive queries.
+
+An attempt at keys of a small range took every value that is stored after a random number for random. `known/k63_random_key_of_small_range` passed, but ordinary
+writes were blocked in 6 checks of `writes/copied_uuid_blocks_unrelated_write`, `writes/copied_random_keys_block_edit` and `writes/random_key_is_drawn_before_its_row`.
+A later write can state any function of a key, such as one digit, so no comparison of literals finds every use of a part.
 
 ## Tests
 `known/k63_random_key_of_small_range` is expected to fail. In `testing/cases/`: `writes/computed_random_key_commits_on_another_row`,
