@@ -18,6 +18,9 @@ that snapshot without them, and runs again if one of them commits first.
 So is an interactive `strict` transaction, statement by statement (`client/src/sql/transaction/overtaking.rs`). Before the first statement that
 does not commute, it waits for the upload and runs its earlier statements again. It is stale if another device has committed since.
 
+The first version failed seed 22 of `shared-tokens`: the pages stayed queued after a timeout, and the background write made them stale. An unsent
+background write now waits for the outcome of such pages, and the transaction's commit waits for one that has been sent.
+
 ## Limits
 A commit ahead of a `strict` background write would make that one stale (W1), so no fix exists there.
 

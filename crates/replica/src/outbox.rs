@@ -13,7 +13,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Error, Lsn, Outcome, Result, TransactionId, bail, error,
     limits::check_limit,
-    script::{ReuseCheck, Script, ShownRow},
+    script::{ReuseCheck, Script, ScriptAccesses, ShownRow},
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
 
@@ -373,6 +373,15 @@ impl ReplicaState {
             self.cancel_dependents(id);
         }
         Ok(())
+    }
+
+    /// Stores the `accesses` of the queued entry `id`, if they are listed.
+    pub fn store_accesses(&mut self, id: TransactionId, accesses: ScriptAccesses) {
+        let is_listed = matches!(accesses, ScriptAccesses::Listed { .. });
+        if let Some(entry) = self.find_entry(id).filter(|it| is_listed && it.is_queued()).cloned() {
+            let listed = OutboxEntry { accesses, ..entry };
+            self.ledger.append_change(Change::EntryStored(Box::new(listed)));
+        }
     }
 
     /// Records that a read shows a run of `id`, if that entry has no recording yet.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     ErrorKind, Result, error,
-    script::{ReadToken, RowidSource, Script},
+    script::{ReadToken, RowidSource, Script, ScriptAccesses},
 };
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
 use lazypage_script::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
@@ -415,6 +415,7 @@ impl Session {
             }
             Err(error) if is_terminal_error(&error) => {
                 if entry.needs_recording() {
+                    self.list_missing_accesses(entry.sequence);
                     engine.update(|shared| shared.state.cancel_entry(id, error));
                 } else if error.kind != ErrorKind::LimitExceeded {
                     engine.lock().state.mark_failed_locally(id);
@@ -422,6 +423,27 @@ impl Session {
                 Ok(false)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Lists the accesses of the writes from `first_sequence` on that were queued without the schema's
+    /// pages. A cancellation blocks every write whose accesses may overlap.
+    fn list_missing_accesses(&mut self, first_sequence: u64) {
+        let (engine, mut sequence) = (self.get_reader().engine.clone(), first_sequence - 1);
+        loop {
+            let shared = engine.lock();
+            let Some(entry) = (shared.state.iterate_live_entries_after(sequence))
+                .find(|it| it.is_queued() && it.accesses == ScriptAccesses::AnyRows)
+            else {
+                return;
+            };
+            let (id, script) = (entry.get_id(), shared.state.load_script_skeleton(entry));
+            sequence = entry.sequence;
+            drop(shared);
+            if let Ok(Some(script)) = script {
+                let accesses = self.list_accesses(&script);
+                engine.lock().state.store_accesses(id, accesses);
+            }
         }
     }
 

@@ -1,0 +1,17 @@
+# K394: a refusal blocks writes to an unrelated table
+
+Status: fixed
+
+**Found by** a model tester of earlier fixes.
+
+**How it showed.** During a sync, a refused insert blocked about 17 of 60 later inserts into another table (W14). Behind it in an outbox of 1,100,
+all were blocked.
+
+**Cause.** The writes were queued without the schema's pages, so their accesses were not listed. The device had to record them itself, and
+cancelled the first when it failed there. That blocks each later write whose accesses may overlap.
+
+**Fix.** Before that cancellation, the device lists the missing accesses with the schema that the recording has fetched.
+
+**Cost.** One compilation and one journal record for each such write.
+
+**Test.** `writes/local_failure_blocks_other_table`.
