@@ -464,7 +464,8 @@ impl ReplicaState {
             _ => Change::EntryStored(Box::new(entry.to_discarded())),
         };
         // The application has not seen the refusal that would have reported these rows as void.
-        let void_rows = (entry.may_hold_void_rows() && !entry.is_reported)
+        let holds_void_rows = entry.may_hold_void_rows() && !entry.is_blocked_by_requirement();
+        let void_rows = (holds_void_rows && !entry.is_reported)
             .then(|| Change::RowsVoided(id, entry.shown_rows.clone()));
         self.require_in_provisional_dependents(id, true);
         self.withdraw_resolved_dependents(id)?;

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::Footprint;
 use crate::{EntryState, OutboxEntry, ReplicaState, ledger::Change};
 
+const BLOCKING_MESSAGE_PREFIX: &str = "this write depends on write";
+
 /// The sequences of the entries that one entry requires, ascending. Some may have left the outbox.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Requirements(Vec<u64>);
@@ -48,6 +50,15 @@ impl Requirements {
 }
 
 impl OutboxEntry {
+    /// Returns whether it was queued until one of its requirements failed.
+    pub(crate) fn is_blocked_by_requirement(&self) -> bool {
+        matches!(
+            &self.state,
+            EntryState::Refused { error, .. } | EntryState::Cancelling(error)
+                if error.message.starts_with(BLOCKING_MESSAGE_PREFIX)
+        )
+    }
+
     pub(super) fn add_requirements(&mut self, sequences: impl IntoIterator<Item = u64>) {
         self.requirements.add_sequences(self.sequence, sequences);
     }
@@ -194,5 +205,5 @@ impl ReplicaState {
 }
 
 pub(super) fn describe_blocking(cause: TransactionId) -> Error {
-    error!(Blocked, "this write depends on write {cause}, which did not succeed")
+    error!(Blocked, "{BLOCKING_MESSAGE_PREFIX} {cause}, which did not succeed")
 }
