@@ -190,6 +190,8 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   int address = (int)(pOp - p->aOp), index;
   int isProbe = pOp->p5>=LAZYPAGE_PROBE_UNIQUE && pOp->p5<=LAZYPAGE_PROBE_OLD_PARENT
     && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found);
+  /* A virtual table implements OR IGNORE by ignoring the failure of its own INSERT. */
+  if( isProbe && p->db->nVdbeExec>1 && p->db->vtabOnConflict==OE_Ignore ) return -1;
   if( isProbe || pOp->opcode==OP_IdxDelete ){
     VdbeCursor *pC = p->apCsr[pOp->p1];
     if( isProbe ){

@@ -465,11 +465,12 @@ impl Session {
 
     /// Adds the changes of the transaction that has just run on this session to its view.
     pub fn apply_changes(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
-        let is_partial = self.get_omission() > Omission::Nothing;
+        let omission = self.get_omission();
         let reader = self.get_reader();
         let (engine, view) = (&reader.engine, &mut reader.view);
         view.base = None;
-        view.progress.is_partial |= is_partial;
+        view.progress.is_partial |= omission > Omission::Nothing;
+        view.progress.has_skipped_writes |= omission >= Omission::Writes;
         let page_count = view.get_page_count();
         let replayed = match &mut view.replayed {
             Some(replayed) => replayed,

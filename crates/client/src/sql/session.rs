@@ -233,6 +233,21 @@ impl Session {
         {
             bail!(NotResident, "the statement examines pages, and queued writes lack some");
         }
+        // SQLite's own reads of it go on, since they give no rowid of a queued write.
+        let mut tokens = statements.iter().flat_map(|statement| tokenize(&statement.sql));
+        if (self.get_view().progress.has_skipped_writes || self.get_omission() >= Omission::Writes)
+            && tokens.any(|token| {
+                token
+                    .text
+                    .trim_matches(['"', '`', '[', ']'])
+                    .eq_ignore_ascii_case("sqlite_sequence")
+            })
+        {
+            bail!(
+                NotResident,
+                "sqlite_sequence may lack the inserts of a trigger that needs a missing page"
+            );
+        }
         Ok(())
     }
 

@@ -126,6 +126,7 @@ impl ReplayedPages {
             included_count: fields.get_u32(),
             missing_count: fields.get_u32(),
             resident_page_count: fields.get_u32(),
+            has_skipped_writes: fields.first() != Some(&0),
             is_partial: fields.get_u8() != 0,
             is_unreadable: fields.get_u8() != 0,
             has_assumed_outcome: fields.get_u8() != 0,
