@@ -80,7 +80,9 @@ static void lazypageHashCoroutine(LazypageInsertSource *source, const LazypagePr
   }
   for (address = start; address < end; address++) {
     const Op *op = &program->ops[address];
-    if (op->opcode != OP_Yield || op->p1 != state_register) continue;
+    if (op->p1 != state_register) continue;
+    source->lacks_keys |= op->opcode == OP_Noop && op->p3 == LAZYPAGE_BARE_COLUMN;
+    if (op->opcode != OP_Yield) continue;
     yield_count++;
     if (has_ended || ((state->flags & MEM_Int) && state->u.i == address)) {
       yield_address = address;

@@ -1,4 +1,4 @@
-"""K13, K323.
+"""K13, K323, K401.
 Input: an offline device edits job 2. Another device removes that job, and SQLite assigns its rowid to an
 equal one. A VACUUM, a commit of the extension or a restore lies between or follows.
 Expected: (P8.2) the edit is refused. It commits if its job was kept, or if a restore has brought it back.
@@ -23,6 +23,8 @@ EXTENSION_STEP = "extension: INSERT INTO note VALUES (1)"
 CASES: list[tuple[list[str], bool]] = [
     ([f"{REUSE_SQL}; {INSERT_SQL}; VACUUM"], True),
     ([REUSE_SQL, "VACUUM"], True),
+    ([REUSE_SQL, "DROP TABLE note; VACUUM"], True),
+    ([REUSE_SQL, "VACUUM; DROP TABLE note"], True),
     ([REUSE_SQL, EXTENSION_STEP], True),
     ([DELETE_SQL, "VACUUM", INSERT_SQL], True),
     ([f"extension: {DELETE_SQL}", INSERT_SQL], True),

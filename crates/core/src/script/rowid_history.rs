@@ -76,7 +76,7 @@ struct TableChanges {
     /// Consecutive rowids that SQLite's own rule assigned, and that therefore had no row before.
     #[serde(with = "crate::version2::added_field")]
     assigned: Option<Bounds>,
-    /// Whether a table of this name was created or dropped, or one was renamed to it.
+    /// Whether a table of this name was created, dropped or renamed, or one was renamed to it.
     #[serde(with = "crate::version2::added_field")]
     is_replaced: bool,
 }
@@ -107,7 +107,7 @@ impl RowidChanges {
         Self { removes_table: true, ..Self::default() }
     }
 
-    /// Adds the name of a created or dropped table, or the new name of a renamed one.
+    /// Adds the name of a created or dropped table, or either name of a renamed one.
     pub fn add_replaced_table(&mut self, table: &str) {
         if let Some(changes) = self.find_or_add_table(table) {
             changes.is_replaced = true;
@@ -208,7 +208,7 @@ impl RowidChanges {
         if let Some(index) = self.tables.iter().position(|changes| changes.table == table) {
             return self.tables.get_mut(index);
         }
-        if !self.is_known || self.tables.len() >= MAX_TABLE_COUNT {
+        if self.tables.len() >= MAX_TABLE_COUNT {
             self.mark_unknown();
             return None;
         }
@@ -363,7 +363,9 @@ impl RowidHistory {
         } else if !changes.is_known {
             (self.floor_lsn, self.unknown_lsn) = (lsn, None);
             self.replacement_lsns.clear();
-            self.tables.values_mut().for_each(|it| it.apply_unknown_commit(changes.removes_table));
+            // Any other commit that removes a table lists its name.
+            let is_restore = changes.removes_table && changes.tables.is_empty();
+            self.tables.values_mut().for_each(|it| it.apply_unknown_commit(is_restore));
         } else if changes.removes_table {
             self.unknown_lsn.get_or_insert(self.floor_lsn);
             self.floor_lsn = lsn;

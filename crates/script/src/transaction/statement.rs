@@ -161,8 +161,12 @@ impl Transaction {
             _ if edits_schema => *rowid_changes = RowidChanges::default(),
             Verb::Vacuum => rowid_changes.mark_unknown(),
             Verb::Rename => {
-                let name = tokenize(&step.statement.sql).filter(|it| it.text != ";").last();
-                name.inspect(|name| rowid_changes.add_replaced_table(&unquote_token(name.text)));
+                let tokens = tokenize(&step.statement.sql).filter(|it| it.text != ";");
+                if let [.., old_name, _, _, new_name] = &Vec::from_iter(tokens)[..] {
+                    for name in [old_name, new_name] {
+                        rowid_changes.add_replaced_table(&unquote_token(name.text));
+                    }
+                }
             }
             _ => {}
         }

@@ -93,6 +93,8 @@ fn row_of_a_select_is_identified_by_its_source_or_its_values() {
             false,
         ),
         ("SELECT active.name, rank FROM job RIGHT JOIN active ON job.name = active.name", false),
+        ("SELECT name, min(id * rank) FROM active", false),
+        ("SELECT * FROM (SELECT name, min(id * rank) FROM active)", false),
         ("SELECT name, sum(rank) OVER () FROM active", false),
         (
             "SELECT value, $RANK FROM json_each(json_array('pump', 'valve')) WHERE value $ACTIVE",
