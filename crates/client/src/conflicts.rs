@@ -1,9 +1,8 @@
 //! Conflicts by row and column, and their resolution.
 
-use lazypage_core::{Error, Result, TransactionId, bail, script::Script};
+use lazypage_core::{Result, TransactionId, bail, script::Script};
 use lazypage_replica::{
     ConflictToken, FailedWrites, ReplicaState, Resolution, ScratchDatabase, WriteConflict,
-    WriteMode,
 };
 
 use crate::{Replica, sql::ScratchSessions};
@@ -33,14 +32,6 @@ impl Replica {
             Some(false) => drop(self.sync_before_write(&[])?),
         }
         Ok((collect(&self.engine.lock_current().state)?, false))
-    }
-
-    /// Returns the error of a local run of [`ReplicaState::build_orphan_probe`].
-    pub(crate) fn run_orphan_probe(&self, id: TransactionId) -> Result<Option<Error>> {
-        let probe = self.engine.lock_current().state.build_orphan_probe(id)?;
-        let run_probe =
-            |probe| ScratchSessions::open(self)?.record_write(probe, WriteMode::Checked);
-        Ok(probe.and_then(|probe| run_probe(probe).err()))
     }
 
     /// Returns the conflicts of the refused writes, with the current values of their rows. The

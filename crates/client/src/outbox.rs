@@ -204,8 +204,7 @@ impl Replica {
     /// **overwrites** what has changed. The writes that it blocked stay blocked.
     /// `resolve_conflict` overwrites only the values that were shown, and releases those writes.
     pub fn force_write(&self, id: TransactionId) -> Result<TransactionId> {
-        let probe_error = self.run_orphan_probe(id)?;
-        self.engine.update(|shared| shared.state.force_entry(id, probe_error.as_ref()))
+        self.engine.update(|shared| shared.state.retry_entry(id, true))
     }
 
     /// Removes a write that is not `Queued`, or that this replica has not sent.

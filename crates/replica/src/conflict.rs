@@ -11,7 +11,6 @@ mod choice;
 mod database;
 mod deviations;
 mod edits;
-mod forced_cascades;
 mod listing;
 mod pinning;
 mod reads;

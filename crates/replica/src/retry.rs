@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, bail,
-    script::{ReuseCheck, Script, ScriptAccesses},
+    script::{ReuseCheck, ScriptAccesses},
     wire::WriteRef,
 };
 use void_rowids::keep_only_insert_expectations;
@@ -171,16 +171,8 @@ impl ReplicaState {
     }
 
     /// Queues the failed entry `id` again, last, and returns its id.
-    fn requeue_entry(
-        &mut self,
-        id: TransactionId,
-        is_forced: bool,
-        edit: Option<fn(&mut Script)>,
-    ) -> Result<TransactionId> {
-        let mut retry = self.build_retry(id, is_forced)?;
-        if let Some((edit, script)) = edit.zip(retry.new_script.as_mut()) {
-            edit(Arc::make_mut(script));
-        }
+    fn requeue_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
+        let retry = self.build_retry(id, is_forced)?;
         let retry_id = retry.get_id();
         self.move_entries_to_end(&[id]);
         self.replace_entry(id, retry, is_forced)?;
@@ -192,16 +184,6 @@ impl ReplicaState {
     /// The entries that it blocked follow it, unless `is_forced`: a forced write may do something
     /// else than what they were built on.
     pub fn retry_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
-        self.retry_edited_entry(id, is_forced, None)
-    }
-
-    /// Like [`Self::retry_entry`], with `edit` applied to the script.
-    pub(crate) fn retry_edited_entry(
-        &mut self,
-        id: TransactionId,
-        is_forced: bool,
-        edit: Option<fn(&mut Script)>,
-    ) -> Result<TransactionId> {
         if self.get_entry(id)?.get_error().is_none() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
@@ -210,7 +192,7 @@ impl ReplicaState {
             if is_forced {
                 state.withdraw_resolved_dependents(id)?;
             }
-            let retry_id = state.requeue_entry(id, is_forced, edit)?;
+            let retry_id = state.requeue_entry(id, is_forced)?;
             blocked_ids.into_iter().try_for_each(|id| state.release_entry(id))?;
             Ok(retry_id)
         })
@@ -243,6 +225,6 @@ impl ReplicaState {
     /// returns its new id. The entries that it blocked stay blocked, since that has been reported.
     pub fn retry_if_refusal_is_obsolete(&mut self, id: TransactionId) -> Option<TransactionId> {
         self.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
-        self.requeue_entry(id, false, None).ok()
+        self.requeue_entry(id, false).ok()
     }
 }

@@ -31,14 +31,7 @@ const MAX_SINGLE_ADJUSTMENT_COUNT: usize = 8;
 /// Each correction of a statement's rowids settles one more level of rows that name each other.
 const MAX_ROWID_CORRECTION_COUNT: usize = 8;
 /// The name that the foreign key guards of a derived script bind.
-pub(super) const ORPHAN_GUARD_NAME: &str = "has_no_orphan";
-
-/// Returns whether `error` says that the statement of `script` that binds `name` has found no row.
-pub(super) fn is_guard_failure(script: &Script, error: &Error, name: &str) -> bool {
-    let cause = error.conflict.as_deref().filter(|it| it.kind == ConflictKind::EmptyBind);
-    let guard = cause.and_then(|it| script.statements.get(it.statement_index as usize));
-    guard.is_some_and(|guard| guard.bind == [name])
-}
+const ORPHAN_GUARD_NAME: &str = "has_no_orphan";
 
 /// One recorded statement, and a run of the statements that replace it.
 pub(super) struct StatementRun<'a> {
@@ -211,8 +204,11 @@ impl<'a> Planner<'a> {
     /// A derived script has only the cascades that ran on the device, and a guard fails for any other
     /// child of a deleted row. Returns whether running it with foreign keys may avoid `error`.
     fn enable_foreign_keys(&mut self, rewritten: &RewrittenScript, error: &Error) -> bool {
+        let cause = error.conflict.as_deref().filter(|it| it.kind == ConflictKind::EmptyBind);
+        let guard =
+            cause.and_then(|it| rewritten.script.statements.get(it.statement_index as usize));
         if rewritten.script.settings.get(Setting::ForeignKeys)
-            || !is_guard_failure(&rewritten.script, error, ORPHAN_GUARD_NAME)
+            || guard.is_none_or(|guard| guard.bind != [ORPHAN_GUARD_NAME])
             || !has_only_true_deletes(self.original)
         {
             return false;
