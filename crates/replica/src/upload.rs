@@ -1,7 +1,7 @@
 //! Decides what to send next, so that entries take effect in outbox order with many in flight.
 //!
 //! Only a background entry is overtaken, while its values are being staged, and only by an entry
-//! with which it commutes. Once pages have been built without it, it also waits for their outcome.
+//! with which it commutes.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -77,20 +77,6 @@ pub(crate) struct UploadStatus<'a> {
 }
 
 impl ReplicaState {
-    /// Returns the queued `strict` write that follows only background scripts, and is independent of them.
-    fn find_overtaking_page_write(&self) -> Option<&OutboxEntry> {
-        let entries = &self.ledger.entries;
-        let write = entries.get_entry(*entries.get_index().with_pages.first()?);
-        let mut accesses = ScriptAccesses::EMPTY;
-        for earlier in
-            self.iterate_undecided_entries().take_while(|it| it.sequence < write.sequence)
-        {
-            earlier.is_background_script().then(|| accesses.add_accesses(&earlier.accesses))?;
-        }
-        let is_dependent = self.iterate_requirements(write).any(OutboxEntry::is_undecided);
-        (!is_dependent && write.accesses.commutes_with(&accesses)).then_some(write)
-    }
-
     /// Returns the next step.
     pub(crate) fn plan_upload(&self, status: &UploadStatus) -> UploadStep {
         if self.has_stale_token_after(status.unrecordable_sequence) {
@@ -100,7 +86,6 @@ impl ReplicaState {
         let (mut overtaken, mut overtaken_accesses) = (HashSet::new(), ScriptAccesses::EMPTY);
         let mut value_bytes = 0;
         let (mut byte_count, mut obstacle) = (0, None);
-        let overtaking_sequence = self.find_overtaking_page_write().map_or(0, |it| it.sequence);
         for entry in self.iterate_undecided_entries() {
             if status.in_flight.contains(&entry.get_id()) {
                 if !batch.is_empty() {
@@ -114,12 +99,7 @@ impl ReplicaState {
                 entry.requirements.iterate_sequences().any(|it| overtaken.contains(&it))
                     || !entry.accesses.commutes_with(&overtaken_accesses)
             };
-            // Its commit would make those pages stale.
-            let is_held = entry.sequence < overtaking_sequence && !entry.is_sent;
-            if lacks_values
-                || is_held
-                || (entry.is_queued() && !overtaken.is_empty() && is_dependent())
-            {
+            if lacks_values || (entry.is_queued() && !overtaken.is_empty() && is_dependent()) {
                 obstacle = Some(UploadStep::WaitForValues);
                 if !entry.is_background {
                     break;

@@ -2,7 +2,7 @@
 Input: a device queues a 2 MB photo with background=True, on a link of 100 KB/s. It then updates an
 unrelated row in an interactive transaction.
 Expected: (C12) the transaction commits while the photo is still queued.
-Fault: if both writes are `strict`, it waits for the whole upload.
+Fault: in `strict` mode it waits for the whole upload.
 """
 
 import os
@@ -13,17 +13,13 @@ from support_device import JOBS_SQL
 
 cluster = Cluster()
 relay = Relay(cluster)
-for name, mode, photo_mode in (
-    ("control: checked", "checked", "checked"),
-    ("control: strict", "strict", "checked"),
-    ("strict, behind a strict photo", "strict", "strict"),
-):
+for name, mode in (("control: checked", "checked"), ("strict", "strict")):
     relay.reset_faults()
     client = lazypage.Client(relay.write_config())
     with cluster.open_resident_replica(cluster.create_volume(JOBS_SQL), client) as device:
         relay.bytes_per_second = 100_000
         sql = "INSERT INTO photo(content) VALUES (?)"
-        device.queue_script(sql, (os.urandom(2_000_000),), mode=photo_mode, background=True)
+        device.queue_script(sql, (os.urandom(2_000_000),), background=True)
         with lazypage.Connection(device, mode=mode) as connection:
             connection.execute("UPDATE job SET status = 'done' WHERE id = 1")
         queued_count = len(device.list_outbox())

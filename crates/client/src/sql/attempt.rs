@@ -220,7 +220,7 @@ impl Replica {
                 .flatten());
         }
         if attempt.may_overtake
-            && let Some((view, _)) = self.open_overtaking_view(script)?
+            && let Some(view) = self.open_overtaking_view(script)?
         {
             let mut session = self.open_write_session(view, attempt, true)?;
             let execution = self.run_with_free_rowids(&mut session, script, attempt)?;

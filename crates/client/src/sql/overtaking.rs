@@ -3,10 +3,7 @@
 //! Its pages are built on the confirmed snapshot, without those writes. If one of them commits first,
 //! it is stale and runs again.
 
-use lazypage_core::{
-    ErrorKind, Result,
-    script::{Script, ScriptAccesses},
-};
+use lazypage_core::{ErrorKind, Result, script::Script};
 use lazypage_replica::OutboxEntry;
 
 use super::attempt::Attempt;
@@ -38,11 +35,8 @@ impl Replica {
         }
     }
 
-    /// Returns the head without the queued writes, and their accesses, if `script` can overtake all of them.
-    pub(super) fn open_overtaking_view(
-        &self,
-        script: &Script,
-    ) -> Result<Option<(View, Vec<ScriptAccesses>)>> {
+    /// Returns the head without the queued writes, if `script` can overtake all of them.
+    pub(super) fn open_overtaking_view(&self, script: &Script) -> Result<Option<View>> {
         self.engine.sync_ahead_of_uploads(&mut Retry::new(&self.engine))?;
         let view = View::create_confirmed(&mut self.engine.lock())?;
         let accesses = self.open_session(view.clone(), true)?.list_accesses(script);
@@ -51,8 +45,6 @@ impl Replica {
         };
         let shared = self.engine.lock();
         let is_current = shared.state.get_snapshot() == Some(view.snapshot);
-        let overtaken = shared.state.iterate_live_entries().map(|entry| entry.accesses.clone());
-        Ok((is_current && shared.state.iterate_live_entries().all(can_overtake))
-            .then(|| (view, overtaken.collect())))
+        Ok((is_current && shared.state.iterate_live_entries().all(can_overtake)).then_some(view))
     }
 }

@@ -1,7 +1,5 @@
 //! Interactive transactions, which run one statement at a time on one view.
 
-mod overtaking;
-
 use std::sync::Arc;
 
 use lazypage_core::{
@@ -12,8 +10,6 @@ use lazypage_core::{
 };
 use lazypage_replica::WriteMode;
 use lazypage_script::{RunOptions, StatementOutput, may_write};
-
-use overtaking::OvertakingState;
 
 use super::{
     AssignedNumber, ConnectionSettings, ReadOptions, attempt::Attempt, create_statement,
@@ -98,8 +94,6 @@ pub struct WriteTransaction {
     byte_counts: (usize, usize),
     /// The digest of the statements that were dropped from `open`.
     earlier_digest: Option<Digest>,
-    /// Present while `open` lacks the queued background writes.
-    overtaking: Option<Box<OvertakingState>>,
     _writer: WriterGuard,
 }
 
@@ -135,8 +129,13 @@ impl Replica {
         if attempt.mode != WriteMode::Strict {
             self.check_portable_reads(options.based_on.as_ref(), attempt.is_online)?;
         }
-        let (view, overtaking) = self.open_transaction_view(&attempt, Some(&[]))?;
-        let session = self.open_write_session(view, &attempt, attempt.is_online)?;
+        self.prepare_snapshot(None, &attempt)?;
+        self.engine.lock().state.track_failures(true);
+        let session = self.open_write_session(
+            self.engine.open_complete_view()?,
+            &attempt,
+            attempt.is_online,
+        )?;
         let script = self.prepare_script(&Script::default(), &attempt);
         let mut run_options = attempt.get_run_options(self, &script);
         run_options.skip_read_token_check = attempt.mode == WriteMode::Strict
@@ -149,7 +148,6 @@ impl Replica {
             changed_row_count: 0,
             byte_counts: (0, 0),
             earlier_digest: None,
-            overtaking,
             _writer,
         })
     }
@@ -226,11 +224,7 @@ impl WriteTransaction {
         if self.options.mode != Some(WriteMode::Strict) {
             self.replica.check_portable(std::slice::from_ref(statement), self.is_online)?;
         }
-        self.prepare_overtaking_statement(statement, named)?;
         let result = self.open.run_statement(statement, named);
-        if let Some(overtaking) = &mut self.overtaking {
-            overtaking.log_statement(statement, named, &result);
-        }
         let output = result.inspect_err(|error| _ = self.replica.handle_taken_rowid(error))?;
         (self.replica.settings.script_settings, self.changed_row_count) =
             (output.settings, output.changed_row_count);
@@ -257,9 +251,6 @@ impl WriteTransaction {
     /// Replaces the settings for the following statements. The counters stay as they are, and a
     /// function or collation that `settings` lacks stays until the transaction ends.
     pub fn set_settings(&mut self, mut settings: ConnectionSettings) -> Result<()> {
-        if settings.definitions.is_some() {
-            self.stop_overtaking()?;
-        }
         for setting in Setting::ALL {
             let value = settings.script_settings.get(setting);
             if value != self.replica.settings.script_settings.get(setting) {
@@ -313,9 +304,6 @@ impl WriteTransaction {
     /// is only queued.
     pub fn commit_with_numbers(self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
         let is_online = self.is_online && !self.replica.engine.lock().is_offline;
-        if self.overtaking.is_some() && is_online {
-            return Ok((self.commit_overtaking()?, Vec::new()));
-        }
         let pending = self.submit_claimed()?;
         let local_rows = pending.get_local_result().rows;
         let result = pending.wait_if_online(is_online)?;
@@ -328,31 +316,16 @@ impl WriteTransaction {
         self.submit_claimed().map(PendingWrite::release_claim)
     }
 
-    fn submit_claimed(mut self) -> Result<PendingWrite> {
-        if !self.replica.engine.lock().is_offline {
-            // Nothing would run it again if a background write committed first.
-            self.stop_overtaking()?;
-        }
-        let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
-        self.open.submit_attempt(&self.replica, &attempt, self.earlier_digest)
-    }
-}
-
-impl OpenTransaction {
-    fn submit_attempt(
-        self,
-        replica: &Replica,
-        attempt: &Attempt,
-        earlier_digest: Option<Digest>,
-    ) -> Result<PendingWrite> {
-        let Self { mut session, script } = self;
+    fn submit_claimed(self) -> Result<PendingWrite> {
+        let OpenTransaction { mut session, script } = self.open;
         let execution = session.get_connection().commit_transaction()?;
-        let digest = chain_digest(earlier_digest, &script);
+        let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
+        let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
         match replica.engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)? {
             Some(pending) => Ok(pending),
             None => replica
-                .submit_execution(session, execution, Arc::new(script), digest, attempt)
-                .or_else(|error| replica.find_earlier_success(attempt, digest, error)),
+                .submit_execution(session, execution, Arc::new(script), digest, &attempt)
+                .or_else(|error| replica.find_earlier_success(&attempt, digest, error)),
         }
     }
 }
