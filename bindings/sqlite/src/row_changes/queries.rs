@@ -24,6 +24,12 @@ pub struct Target {
     pub has_row_check: bool,
 }
 
+/// Returns whether the name `rowid` refers to the rowid of `table`, and to no declared column.
+pub fn has_default_rowid_name(table: &Table) -> bool {
+    table.get_rowid_name().is_some()
+        && !table.all_names.iter().any(|name| name.eq_ignore_ascii_case("rowid"))
+}
+
 /// Returns `keyword` and `content`, or nothing if `content` is empty.
 pub fn format_clause(keyword: &str, content: &str) -> String {
     if content.trim().is_empty() { String::new() } else { format!(" {keyword} {}", content.trim()) }
@@ -169,7 +175,7 @@ pub fn list_queries(
     };
     if let Some(target @ Target { table, unique_keys, .. }) = target.filter(|_| may_skip_row) {
         // The key "rowid" repeats an INTEGER PRIMARY KEY.
-        let has_alias = table.rowid_name.is_none() && table.get_rowid_name().is_some();
+        let has_alias = table.rowid_name.is_none() && has_default_rowid_name(table);
         for key in &unique_keys[..unique_keys.len() - usize::from(has_alias)] {
             let query = build_collision_query(write, table, key);
             queries.extend(query.or_else(|| build_key_scan(write, target, key)));

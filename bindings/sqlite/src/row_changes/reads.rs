@@ -19,7 +19,7 @@ use super::constraints::{
 };
 use super::events::{RowKey, StatementRun};
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
-use super::queries::{Target, build_collision_query, list_queries};
+use super::queries::{Target, build_collision_query, has_default_rowid_name, list_queries};
 use super::table::quote_name;
 use super::triggers::is_fired_by;
 use super::{Commit, read_table};
@@ -93,7 +93,8 @@ pub fn read_target(commit: &Commit, name: &str) -> Result<Target> {
     };
     let rows = commit.replica.query(UNIQUE_KEYS_SQL, params![name])?.rows.rows;
     let keys = rows.chunk_by(|a, b| a[0] == b[0]).map(|key| key.iter().map(parse_column).collect());
-    let rowid_names = table.get_rowid_name().into_iter().flat_map(|name| [name, "rowid"]);
+    let rowid_names = table.get_rowid_name().into_iter();
+    let rowid_names = rowid_names.chain(has_default_rowid_name(&table).then_some("rowid"));
     let rowid_keys = rowid_names.map(|name| vec![(name.to_ascii_lowercase(), "BINARY".into())]);
     let definition = commit.replica.query(DEFINITION_SQL, params![name])?.rows.rows.concat();
     let [sql, default_names, table_sql] = [0, 1, 2].map(|index| match definition.get(index) {
