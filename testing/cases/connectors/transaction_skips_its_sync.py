@@ -4,9 +4,11 @@ Expected (K377, C21; docs/sqlite-extension.md, "The next transaction syncs"): th
 Fault: it does not sync, and returns the older value.
 """
 
+from functools import partial
+
 import sqlalchemy
 
-import lazypage.sqlalchemy  # noqa: F401
+import lazypage.sqlalchemy
 from support import Cluster, Relay, capture_error, check_result, connect_extension, exit_with_status
 
 SETUP_SQL = "CREATE TABLE counter(value); INSERT INTO counter VALUES (0);"
@@ -20,10 +22,19 @@ def commit_value(volume: str) -> None:
         other_replica.execute("UPDATE counter SET value = 5")
 
 
-for name, has_ping in (("control: no ping", False), ("pool_pre_ping", True)):
+for name, has_ping, has_dialect in [
+    ("control: no ping", False, True),
+    ("pool_pre_ping", True, True),
+    ("control: module=lazypage, no ping", False, False),
+    ("module=lazypage, pool_pre_ping", True, False),
+]:
     volume = cluster.create_volume(SETUP_SQL)
-    url = f"sqlite+lazypage:///{volume}?replica={cluster.create_path()}"
-    engine = sqlalchemy.create_engine(url, pool_pre_ping=has_ping)
+    if has_dialect:
+        url, arguments = f"sqlite+lazypage:///{volume}?replica={cluster.create_path()}", {}
+    else:
+        creator = partial(lazypage.connect, volume, cluster.create_path(), auto_sync=True)
+        url, arguments = "sqlite://", {"module": lazypage, "creator": creator}
+    engine = sqlalchemy.create_engine(url, pool_pre_ping=has_ping, **arguments)
     engine.connect().close()
     with engine.connect() as connection:
         commit_value(volume)

@@ -4,7 +4,7 @@ import importlib
 from collections.abc import Callable
 from typing import Any
 
-from sqlalchemy import URL, Connection, event, exc, inspect, orm, pool, util
+from sqlalchemy import URL, Connection, Engine, event, exc, inspect, orm, pool, util
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 
 from . import dbapi
@@ -19,6 +19,12 @@ _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "user_version": int,
 }
 _CONNECTIONS_KEY = "lazypage_connections"
+
+
+def _ping_connection(dbapi_connection: Any) -> bool:
+    """Runs no statement, because that would begin the next transaction and take its sync."""
+    dbapi_connection.cursor().close()
+    return True
 
 
 class LazypageDialect(SQLiteDialect_pysqlite):
@@ -36,9 +42,7 @@ class LazypageDialect(SQLiteDialect_pysqlite):
         return pool.QueuePool
 
     def do_ping(self, dbapi_connection: Any) -> bool:
-        """Runs no statement, because that would begin the next transaction and take its sync."""
-        dbapi_connection.cursor().close()
-        return True
+        return _ping_connection(dbapi_connection)
 
     def create_connect_args(self, url: URL) -> tuple[list[Any], dict[str, Any]]:
         if not url.database or "replica" not in url.query or url.host or url.username:
@@ -57,6 +61,15 @@ class LazypageDialect(SQLiteDialect_pysqlite):
 def _configure_connection(dbapi_connection: object, _record: object) -> None:
     if isinstance(dbapi_connection, dbapi.Connection):
         dbapi_connection._configure_for_orm()
+
+
+@event.listens_for(Engine, "engine_connect")
+def _replace_ping(connection: Connection) -> None:
+    """An engine with `module=lazypage` has SQLite's dialect. It does not ping a new connection."""
+    dbapi_connection: object = connection.connection.dbapi_connection
+    if isinstance(dbapi_connection, dbapi.Connection):
+        dialect: Any = connection.dialect
+        dialect.do_ping = _ping_connection
 
 
 @event.listens_for(orm.Session, "after_begin")
