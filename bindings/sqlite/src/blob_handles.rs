@@ -1,4 +1,4 @@
-//! Notices a blob handle that the application opens between two steps of a cursor.
+//! Notices a blob handle that the application opens between two steps of a cursor, or in its function.
 //!
 //! Only the progress handler runs within `sqlite3_blob_open`. It is set when a connection opens, so that
 //! one of the application replaces it.
@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::HOST;
 use crate::host_connection::{HostConnection, RunningStatement};
-use crate::trace::record_untraced_read;
+use crate::trace::{record_nested_handle, record_untraced_read};
 
 /// `sqlite3_blob_open` runs at least this many instructions, also if the row is absent.
 const INSTRUCTION_INTERVAL: c_int = 6;
@@ -36,27 +36,29 @@ pub fn is_progress_handler_replaced(connection: HostConnection) -> bool {
         && (connection.query_text(PROBE_SQL).is_err() || !HAS_RUN.get())
 }
 
-fn is_opening_handle_beside_cursor(connection: HostConnection) -> bool {
+fn record_opening_handle(db: *mut c_void, connection: HostConnection) {
     // A statement that loads a schema has no SQL either.
     let is_handle = |it: RunningStatement| it.is_blob_handle() && !it.has_result_columns();
     if !connection.find_newest_statement().is_some_and(|it| is_handle(it) && it.is_in_first_step())
     {
-        return false;
+        return;
     }
     // FTS and R*Tree open handles within a step, during which their statement may have no row.
-    let mut others =
-        connection.iterate_running_statements().filter(|it| !is_handle(*it)).peekable();
-    others.peek().is_some() && others.all(RunningStatement::has_row)
+    let others =
+        Vec::from_iter(connection.iterate_running_statements().filter(|it| !is_handle(*it)));
+    if others.iter().all(|it| it.has_row()) {
+        if !others.is_empty() && !connection.is_autocommit() {
+            record_untraced_read(db);
+        }
+    } else if !connection.is_autocommit() || others.iter().any(|it| !it.is_read_only()) {
+        record_nested_handle(db);
+    }
 }
 
 unsafe extern "C" fn handle_progress(db: *mut c_void) -> c_int {
     HAS_RUN.set(true);
     // SAFETY: SQLite is running a statement of `db` on this thread.
     let connection = unsafe { HostConnection::new(db) };
-    _ = catch_unwind(AssertUnwindSafe(|| {
-        if !connection.is_autocommit() && is_opening_handle_beside_cursor(connection) {
-            record_untraced_read(db);
-        }
-    }));
+    _ = catch_unwind(AssertUnwindSafe(|| record_opening_handle(db, connection)));
     0
 }

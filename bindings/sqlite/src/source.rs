@@ -118,7 +118,8 @@ impl ReplicaSource {
         let (replica, state) =
             (&self.registration.get_shared().replica, &self.registration.connection);
         let row_log = std::mem::take(&mut *state.row_log.lock());
-        let log = &row_log.finish_transaction(self.get_connection());
+        let has_nested_handle = row_log.untraced_reads.has_nested_handle;
+        let log = &mut row_log.finish_transaction(self.get_connection());
         let is_offline = replica.get_status().is_offline;
         let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
         let (limit, read_pages) = (MAX_DERIVED_COMMIT_BYTES, &self.read_pages);
@@ -136,6 +137,10 @@ impl ReplicaSource {
         records.iter().try_for_each(|(_, records)| records.check_placeholders())?;
         let result = records.and_then(|(schema, records)| {
             let (settings, overrides) = self.read_function_state();
+            // The handle is the application's unless the volume has a virtual table, or a database is attached.
+            log.has_untraced_read |= has_nested_handle
+                && !schema.has_virtual_tables()
+                && self.get_connection().list_schemas().len() == 2;
             let commit = Commit {
                 replica,
                 base: writer,

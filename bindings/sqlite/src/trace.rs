@@ -62,6 +62,13 @@ pub fn record_untraced_read(db: *mut c_void) {
     }
 }
 
+/// Notes that the transaction of `db` has opened a blob handle within the step of a statement.
+pub fn record_nested_handle(db: *mut c_void) {
+    for (_, state) in VOLUMES.read().range([db.addr(), 0]..=[db.addr(), usize::MAX]) {
+        state.row_log.lock().untraced_reads.has_nested_handle = true;
+    }
+}
+
 /// Sets [`RowLog::is_write_target`]. Call it at the end of a statement of `db`.
 pub fn record_write_target(
     db: *mut c_void,

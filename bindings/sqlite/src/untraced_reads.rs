@@ -13,6 +13,8 @@ use crate::words::strip_keyword;
 #[derive(Default)]
 pub struct UntracedReadDetector {
     pub has_read: bool,
+    /// Whether a function or a virtual table has opened a blob handle within a step.
+    pub has_nested_handle: bool,
     /// Whether a statement that returns rows has been open in the transaction.
     pub has_cursor: bool,
     /// The page accesses and the result of [`count_other_steps`], if the last event was a statement's end.

@@ -1,5 +1,6 @@
-"""Input: an offline COMMIT reads a job's status through a blob handle in an application's function,
-or through a backup between two steps of a cursor, and stores it. Another device changes the job.
+"""Input: an offline COMMIT reads a job's status through a blob handle in an application's function
+beside a virtual table, or through a backup between two steps of a cursor, and stores it.
+Another device changes the job.
 Expected: (K12, P8.1) a conflict remains.
 Fault: the manual's recovery commits the outdated status.
 """
@@ -10,7 +11,8 @@ from functools import partial
 from support import Cluster, check_result, exit_with_status
 from support_connectors import JOBS_SQL, open_offline_extension, recover_commits
 
-SETUP_SQL = "CREATE TABLE item(id); INSERT INTO item VALUES (1), (2), (3)"
+SETUP_SQL = """CREATE TABLE item(id); INSERT INTO item VALUES (1), (2), (3);
+    CREATE VIRTUAL TABLE search USING fts5(body)"""
 
 
 def read_blob(connection: sqlite3.Connection) -> str:
