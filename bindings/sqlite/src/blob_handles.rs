@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::HOST;
 use crate::host_connection::{HostConnection, RunningStatement};
+use crate::page_inspections::is_running_refused_inspection;
 use crate::trace::{record_nested_handle, record_untraced_read};
 
 /// `sqlite3_blob_open` runs at least this many instructions, also if the row is absent.
@@ -59,6 +60,9 @@ unsafe extern "C" fn handle_progress(db: *mut c_void) -> c_int {
     HAS_RUN.set(true);
     // SAFETY: SQLite is running a statement of `db` on this thread.
     let connection = unsafe { HostConnection::new(db) };
-    _ = catch_unwind(AssertUnwindSafe(|| record_opening_handle(db, connection)));
-    0
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        record_opening_handle(db, connection);
+        is_running_refused_inspection(db, connection)
+    }));
+    result.unwrap_or(false).into()
 }

@@ -1,11 +1,47 @@
 //! Refuses the statements that examine the pages of a partial view. SQLite would report corruption.
 
-use lazypage_core::{Error, error};
+use std::collections::BTreeSet;
+use std::ffi::c_void;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::host_connection::RunningStatement;
+use lazypage_core::{Error, error};
+use parking_lot::Mutex;
+
+use crate::host_connection::{HostConnection, RunningStatement};
 use crate::words::{Names, has_keyword, strip_keyword};
 
 pub const CHECK_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
+
+/// The addresses of the `sqlite3` and of the file name of each [`InspectionGuard`].
+static GUARDS: Mutex<BTreeSet<[usize; 2]>> = Mutex::new(BTreeSet::new());
+static HAS_GUARDS: AtomicBool = AtomicBool::new(false);
+
+/// Until it is dropped, the progress handler interrupts the page inspections of a connection.
+pub struct InspectionGuard([usize; 2]);
+
+impl InspectionGuard {
+    pub fn new(db: *mut c_void, name_address: usize) -> Self {
+        let (key, mut guards) = ([db.addr(), name_address], GUARDS.lock());
+        guards.insert(key);
+        HAS_GUARDS.store(true, Ordering::Relaxed);
+        Self(key)
+    }
+}
+
+impl Drop for InspectionGuard {
+    fn drop(&mut self) {
+        let mut guards = GUARDS.lock();
+        guards.remove(&self.0);
+        HAS_GUARDS.store(!guards.is_empty(), Ordering::Relaxed);
+    }
+}
+
+/// Returns whether `db` has an [`InspectionGuard`], and is running a page inspection.
+pub fn is_running_refused_inspection(db: *mut c_void, connection: HostConnection) -> bool {
+    HAS_GUARDS.load(Ordering::Relaxed)
+        && GUARDS.lock().range([db.addr(), 0]..=[db.addr(), usize::MAX]).next().is_some()
+        && connection.iterate_running_statements().any(is_page_inspection)
+}
 
 pub fn is_page_inspection(statement: RunningStatement) -> bool {
     let sql = statement.read_sql();

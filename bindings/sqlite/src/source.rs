@@ -22,12 +22,14 @@ use lazypage_vfs::{
 use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
 use crate::missing_trace::{ignores_serialization_errors, may_start_serialization};
-use crate::page_inspections::{CHECK_PRAGMAS, create_inspection_error, is_page_inspection};
+use crate::page_inspections::{
+    CHECK_PRAGMAS, InspectionGuard, create_inspection_error, is_page_inspection,
+};
 use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, Commit, Overrides, TransactionPages};
 use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
-use crate::trace::TraceRegistration;
+use crate::trace::{TraceRegistration, probe_trace};
 use crate::unreported::{
     UnreportedWrite, build_source_script, find_suspendable_write, find_unreported_write,
     keep_failed_write,
@@ -51,6 +53,10 @@ struct ReplicaSource {
     /// The version that `read_pages` belongs to.
     cached_version: ContentVersion,
     is_cached_view_partial: bool,
+    /// Whether the connection has compiled one of [`CHECK_PRAGMAS`].
+    has_compiled_check: bool,
+    /// Set while such a check could run on a partial view, unnoticed by the trace.
+    inspection_guard: Option<InspectionGuard>,
     /// Includes every page that SQLite may have in its cache.
     read_pages: PageSet,
     page_size: PageSize,
@@ -76,6 +82,8 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
         retained_pages: None,
         cached_version: 0,
         is_cached_view_partial: view.is_partial,
+        has_compiled_check: false,
+        inspection_guard: None,
         read_pages: PageSet::default(),
         page_size: view.snapshot.page_size,
         query_finder,
@@ -265,6 +273,16 @@ impl ReplicaSource {
             }
             self.retained_pages = Some(pages);
         }
+        self.inspection_guard = None;
+        if reader.get_view().is_partial && self.has_compiled_check {
+            let connection = self.get_connection();
+            let run_query = || connection.query_text("EXPLAIN SELECT 1");
+            if !probe_trace(|| connection.query_in_file_method(&attachments.volume, run_query)).1 {
+                let db = self.registration.connection.db.load(Ordering::Relaxed);
+                self.inspection_guard =
+                    Some(InspectionGuard::new(db, self.registration.name_address));
+            }
+        }
         Ok(reader)
     }
 
@@ -407,6 +425,7 @@ impl PageSource for ReplicaSource {
     fn end_read(&mut self) {
         (self.reader, self.committed_pages, self.retained_pages) = (None, None, None);
         self.registration.connection.has_partial_view.store(false, Ordering::Relaxed);
+        self.inspection_guard = None;
         self.query_finder.forget_queries();
     }
 
@@ -438,6 +457,7 @@ impl PageSource for ReplicaSource {
     }
 
     fn check_pragma(&mut self, name: &str, has_value: bool) -> Result<()> {
+        self.has_compiled_check |= CHECK_PRAGMAS.iter().any(|it| it.eq_ignore_ascii_case(name));
         let is_affected = match &*name.to_ascii_lowercase() {
             _ if !self.is_cached_view_partial => false,
             // The header of a partial view has it off.

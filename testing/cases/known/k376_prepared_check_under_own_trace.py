@@ -1,5 +1,6 @@
 """Input: after an offline `lazypage_submit` on a volume with `auto_vacuum`, `integrity_check` fails.
-The application runs that prepared statement again in a transaction, under its own trace.
+The application runs that prepared statement again in a transaction, under its own trace
+and progress handler.
 Expected: (L6, K376) it fails, or gives "ok".
 Fault: it reports corruption.
 """
@@ -13,6 +14,7 @@ for name, has_own_trace in (("control: no callback", False), ("own trace", True)
     connection = open_offline_extension(cluster, volume)
     if has_own_trace:
         connection.set_trace_callback(len)
+        connection.set_progress_handler(int, 1000)
     call_function(connection, "lazypage_submit(?)", "UPDATE job SET status = 'done'")
     capture_error(connection.execute, "PRAGMA integrity_check")
     connection.executescript("BEGIN; SELECT * FROM job")
