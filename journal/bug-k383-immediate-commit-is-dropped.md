@@ -1,6 +1,6 @@
 # K383: the extension acknowledges and drops a stale COMMIT after BEGIN IMMEDIATE
 
-Status: partly fixed. It remains beside another file that is written or in WAL mode, if a temporary trigger assigns the value. No attempt was made on that.
+Status: partly fixed. It remains beside another file that is written or in WAL mode, if a temporary trigger assigns the value. An attempt on that failed. K404 is another remainder.
 
 Found by a model tester of the clients. After a `lazypage_prefetch`, an assignment of the current value in a WITHOUT ROWID table committed, and nothing was sent.
 
@@ -11,6 +11,10 @@ Beside another durable file, this would refuse every BEGIN IMMEDIATE that writes
 whose target is a table or view of the volume has changed a row. Without the trace, the profile callback reports those statements.
 
 **Cost.** That lookup. In doubt, a transaction that writes only a temporary database commits an empty `strict` write, which can be refused.
-Without the trace, BEGIN IMMEDIATE beside a file replaces a callback of the deprecated `sqlite3_trace` or `sqlite3_profile`.
+Without the trace, BEGIN IMMEDIATE beside a file replaces a callback of the deprecated `sqlite3_trace` or `sqlite3_profile`,
+and a write of the volume counts also if it was rolled back to a savepoint.
+
+**Failed attempt.** Count every undecided change as the volume's. The remaining case passed, but four ordinary transactions of
+`extension/immediate_commit_is_dropped` that write only the attached file were refused.
 
 **Tests.** `extension/immediate_commit_is_dropped`. `known/k383_attached_file_and_own_trace` shows what remains.

@@ -8,7 +8,8 @@ use lazypage_core::{Error, error};
 use parking_lot::Mutex;
 
 use crate::host_connection::{HostConnection, RunningStatement};
-use crate::words::{Names, has_keyword, strip_keyword};
+use crate::registry::find_open_file;
+use crate::words::{Names, has_keyword, split_words, strip_keyword};
 
 pub const CHECK_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
 
@@ -40,14 +41,38 @@ impl Drop for InspectionGuard {
 pub fn is_running_refused_inspection(db: *mut c_void, connection: HostConnection) -> bool {
     HAS_GUARDS.load(Ordering::Relaxed)
         && GUARDS.lock().range([db.addr(), 0]..=[db.addr(), usize::MAX]).next().is_some()
-        && connection.iterate_running_statements().any(is_page_inspection)
+        && connection.iterate_running_statements().any(|it| is_page_inspection(connection, it))
 }
 
-pub fn is_page_inspection(statement: RunningStatement) -> bool {
+/// Returns `false` if `pragma` starts with the name of a database that is no volume.
+fn may_select_volume(connection: HostConnection, pragma: &str) -> bool {
+    match &split_words(pragma)[..] {
+        [(name, _), (separator, false), ..] if separator == "." => {
+            connection.list_schemas().iter().any(|it| {
+                it.get_name().eq_ignore_ascii_case(name) && find_open_file(it.name_address).is_ok()
+            })
+        }
+        _ => true,
+    }
+}
+
+/// Returns whether `sql` has `dbstat` in a position that a table can have.
+fn may_read_dbstat(sql: &str) -> bool {
+    let words = split_words(&sql.to_ascii_lowercase());
+    let mut pairs = words.array_windows().skip_while(|[first, _]| first.0 != "from");
+    pairs.any(|[first, second]| {
+        second.0 == "dbstat" && ["from", "join", ",", ".", "("].contains(&&*first.0)
+    })
+}
+
+pub fn is_page_inspection(connection: HostConnection, statement: RunningStatement) -> bool {
     let sql = statement.read_sql();
     match strip_keyword(&sql, "pragma") {
-        Some(_) => CHECK_PRAGMAS.iter().any(|name| Names::from_sql(&sql).has_name(name)),
-        None => has_keyword(&sql, &["dbstat"]),
+        Some(pragma) => {
+            CHECK_PRAGMAS.iter().any(|name| Names::from_sql(&sql).has_name(name))
+                && may_select_volume(connection, pragma)
+        }
+        None => has_keyword(&sql, &["dbstat"]) && may_read_dbstat(&sql),
     }
 }
 

@@ -84,6 +84,8 @@ pub struct RowLog {
     expected_total_changes: Option<i64>,
     /// Whether the trace has reported the statement that commits, and so all earlier ones.
     is_commit_traced: bool,
+    /// The address of a running COMMIT, and the length of `statements` at its start. A virtual table writes later.
+    commit_start: Option<(usize, usize)>,
     /// The result of `sqlite3_total_changes` after the last statement.
     previous_total_changes: i64,
     /// Whether a statement whose target is a table or view of the volume has changed a row.
@@ -136,7 +138,7 @@ impl RowLog {
     pub fn begin_write(&mut self, connection: HostConnection) {
         self.expected_total_changes = Some(connection.get_counters().total_changes);
         self.previous_total_changes = connection.get_counters().total_changes;
-        self.is_commit_traced = false;
+        (self.is_commit_traced, self.commit_start) = (false, None);
         let has_running_write =
             connection.iterate_running_statements().any(|it| self.is_current_write(it));
         self.untraced_triggers =
@@ -154,14 +156,18 @@ impl RowLog {
 
     /// Returns whether the committing transaction has changed a row of `schema_name`, if the trace shows that.
     pub fn has_written_schema(&self, schema_name: &str) -> Option<bool> {
-        let mut writes =
-            self.statements.iter().filter(|it| it.is_outer_write && it.row_count != Some(0));
+        let statement_count = self.commit_start.map_or(usize::MAX, |(_, count)| count);
+        let mut writes = self
+            .statements
+            .iter()
+            .take(statement_count)
+            .filter(|it| it.is_outer_write && it.row_count != Some(0));
         let mut names = writes.clone().filter_map(|write| write.schema_name.as_ref());
         if names.any(|name| name.eq_ignore_ascii_case(schema_name)) {
             return Some(true);
         }
         // A temporary trigger can write any database.
-        let is_known = self.is_commit_traced
+        let is_known = self.commit_start.is_some()
             && !self.is_full()
             && self.trigger_names.is_empty()
             && writes.all(|write| write.schema_name.is_some());
@@ -323,6 +329,9 @@ impl RowLog {
         let verb = tokenize(&sql).find(|token| token.text != ";").map_or("", |token| token.text);
         self.is_commit_traced =
             has_keyword(verb, &["commit", "end", "release"]) || (self.is_commit_traced && is_query);
+        if has_keyword(verb, &["commit", "end", "release"]) {
+            self.commit_start = Some((statement.get_address(), self.statements.len()));
+        }
         // The transaction can go on reading the rows of an open cursor.
         if connection.is_autocommit() && has_keyword(verb, &["begin", "savepoint"]) {
             let statements = connection.iterate_running_statements();
@@ -359,6 +368,7 @@ impl RowLog {
     /// Handles `SQLITE_TRACE_PROFILE`, which follows the last step of `statement`, or precedes its reset.
     pub fn handle_end(&mut self, connection: HostConnection, statement: RunningStatement) {
         self.is_commit_traced &= statement.has_result_columns();
+        self.commit_start.take_if(|(address, _)| *address == statement.get_address());
         self.untraced_reads.handle_end(connection, statement);
         if !self.is_current_write(statement) {
             return;

@@ -260,7 +260,10 @@ impl ReplicaSource {
             bail!(VolumeRecreated, "the volume has another page size now; open it again");
         }
         if reader.get_view().is_partial
-            && self.get_connection().iterate_running_statements().any(is_page_inspection)
+            && self
+                .get_connection()
+                .iterate_running_statements()
+                .any(|it| is_page_inspection(self.get_connection(), it))
         {
             return Err(create_inspection_error());
         }

@@ -128,7 +128,9 @@ unsafe extern "C" fn handle_event(
         for (_, state) in VOLUMES.read().range(keys) {
             if event == SQLITE_TRACE_STMT {
                 state.observe_statement(statement);
-                if state.has_partial_view.load(Ordering::Relaxed) && is_page_inspection(statement) {
+                if state.has_partial_view.load(Ordering::Relaxed)
+                    && is_page_inspection(connection, statement)
+                {
                     connection.interrupt_statements();
                 }
                 // For a nested statement, `argument` is a copy of its SQL as a comment.

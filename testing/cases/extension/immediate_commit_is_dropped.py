@@ -13,6 +13,7 @@ UPDATE_SQL = "UPDATE job SET status = 'open' WHERE code = 'a'"
 LOG_SQL = "INSERT INTO log VALUES (1)"
 TEMPORARY_SQL = "CREATE TABLE temp.log(body PRIMARY KEY) WITHOUT ROWID"
 TRIGGER_SQL = f"{TEMPORARY_SQL}; CREATE TRIGGER reopen AFTER INSERT ON log BEGIN {UPDATE_SQL}; END"
+SEARCH_SQL = "CREATE VIRTUAL TABLE temp.log USING fts5(body)"
 HIDING_SQL = SETUP_SQL.replace("CREATE", "CREATE TEMP")
 ATTACH_SQL = """ATTACH 'file:{}?vfs=unix' AS other; PRAGMA other.journal_mode = WAL;
     CREATE TABLE other.log(body PRIMARY KEY) WITHOUT ROWID"""
@@ -38,6 +39,8 @@ for name, earlier_sql, sql, has_own_trace, is_refused in [
     ("no match, own trace", ATTACH_SQL, f"{LOG_SQL}; {UPDATE_SQL} AND 0", True, False),
     ("hidden table", HIDING_SQL, UPDATE_SQL.replace("job", "MAIN.job"), False, True),
     ("only a temporary table", TEMPORARY_SQL, LOG_SQL, False, False),
+    ("only temporary FTS5", SEARCH_SQL, LOG_SQL, False, False),
+    ("temporary FTS5 too", SEARCH_SQL, f"{UPDATE_SQL}; {LOG_SQL}", False, True),
     ("only the hiding table", HIDING_SQL, "UPDATE job SET status = 1", False, False),
     ("only an attached file", ATTACH_SQL, LOG_SQL, False, False),
     ("only an attached file, own trace", ATTACH_SQL, LOG_SQL, True, False),
