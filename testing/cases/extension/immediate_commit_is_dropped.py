@@ -53,6 +53,8 @@ for name, earlier_sql, sql, has_own_trace, is_refused in [
     with cluster.open_replica(volume) as other_replica:
         other_replica.execute("UPDATE job SET status = 'done'")
     _, error = capture_error(connection.executescript, f"BEGIN IMMEDIATE; {sql}; COMMIT")
-    check_result(name, bool(error) == is_refused, error)
+    message = error and connection.execute("SELECT lazypage_last_error()").fetchone()[0]
+    expected = "a volume and another database" if ATTACH_SQL in earlier_sql else "StaleSnapshot"
+    check_result(name, expected in str(message) if is_refused else not error, message or error)
     connection.close()
 exit_with_status()

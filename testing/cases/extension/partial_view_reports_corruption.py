@@ -7,6 +7,7 @@ Fault: the checks report corruption, and `auto_vacuum` is 0.
 from support import Cluster, capture_error, check_result, exit_with_status
 from support_connectors import JOBS_SQL, call_function, open_offline_extension
 
+MESSAGE = "the statement examines pages, and queued writes lack some"
 QUERIES = ["PRAGMA integrity_check", "PRAGMA quick_check(5)", "SELECT * FROM pragma_quick_check"]
 
 
@@ -17,9 +18,10 @@ def check_pragmas(name: str, may_fail: bool) -> None:
     }.items():
         cursor, error = capture_error(connection.execute, f"{sql} -- {name}")
         actual = error or cursor.fetchall()
-        check_result(
-            f"{prefix}{name}: {sql}", may_fail if error else actual == [(expected,)], actual
-        )
+        if error and error.sqlite_errorname.startswith("SQLITE_IOERR"):
+            actual = connection.execute("SELECT lazypage_last_error()").fetchone()[0]
+        is_expected = may_fail and MESSAGE in str(actual) if error else actual == [(expected,)]
+        check_result(f"{prefix}{name}: {sql}", is_expected, actual)
 
 
 cluster = Cluster()
@@ -38,5 +40,9 @@ replica = cluster.open_resident_replica(volume)
 replica.set_offline(True)
 replica.execute("UPDATE job SET status = 'open'")
 result, error = capture_error(replica.query, "PRAGMA auto_vacuum")
-check_result("auto_vacuum in the client", error or result.rows == [(1,)], error or result.rows)
+check_result(
+    "auto_vacuum in the client",
+    MESSAGE in str(error) if error else result.rows == [(1,)],
+    error or result.rows,
+)
 exit_with_status()

@@ -1,6 +1,6 @@
 """Input: after an offline `lazypage_submit` on a volume with `auto_vacuum`, `integrity_check` fails.
 The application runs that prepared statement again in a transaction, under its own trace.
-Expected: (L6, K376) it fails, or gives "ok".
+Expected: (L6, K376) it is interrupted.
 Fault: it reports corruption.
 """
 
@@ -18,7 +18,7 @@ for name, has_own_trace in (("control: no callback", False), ("own trace", True)
     connection.executescript("BEGIN; SELECT * FROM job")
     cursor, error = capture_error(connection.execute, "PRAGMA integrity_check")
     actual = error or cursor.fetchall()
-    check_result(name, error or actual == [("ok",)], actual)
+    check_result(name, str(error) == "interrupted", actual)
     rows = connection.execute("SELECT DISTINCT status FROM job").fetchall()
     check_result(f"{name}: next query", rows == [("done",)], rows)
     connection.commit()
