@@ -76,6 +76,18 @@ pub fn is_page_inspection(connection: HostConnection, statement: RunningStatemen
     }
 }
 
+/// Call it after a failed read. One of [`CHECK_PRAGMAS`] would report that as corruption.
+pub fn interrupt_running_check(connection: HostConnection) {
+    let is_check = |it: RunningStatement| {
+        !it.has_row()
+            && strip_keyword(&it.read_sql(), "pragma").is_some()
+            && is_page_inspection(connection, it)
+    };
+    if connection.iterate_running_statements().any(is_check) {
+        connection.interrupt_statements();
+    }
+}
+
 pub fn create_inspection_error() -> Error {
     error!(NotResident, "the statement examines pages, and queued writes lack some")
 }

@@ -248,6 +248,13 @@ impl RowLog {
         });
     }
 
+    fn add_open_cursors(&mut self, connection: HostConnection) {
+        let statements = connection.iterate_running_statements();
+        for query in statements.filter(|it| it.is_read_only() && it.has_result_columns()) {
+            self.add_statement(query.read_bound_sql(MAX_PARAMETER_BYTES), false);
+        }
+    }
+
     fn start_write(
         &mut self,
         connection: HostConnection,
@@ -334,10 +341,7 @@ impl RowLog {
         }
         // The transaction can go on reading the rows of an open cursor.
         if connection.is_autocommit() && has_keyword(verb, &["begin", "savepoint"]) {
-            let statements = connection.iterate_running_statements();
-            for query in statements.filter(|it| it.is_read_only() && it.has_result_columns()) {
-                self.add_statement(query.read_bound_sql(MAX_PARAMETER_BYTES), false);
-            }
+            self.add_open_cursors(connection);
         }
         if has_keyword(verb, &["savepoint", "release", "rollback"]) {
             self.handle_savepoint_statement(connection, &sql);
@@ -360,7 +364,13 @@ impl RowLog {
             match is_inner {
                 // Its events count as effects of the outer statement.
                 true => self.add_statement(statement.read_bound_sql(MAX_PARAMETER_BYTES), false),
-                false => self.start_write(connection, statement, true),
+                false => {
+                    self.start_write(connection, statement, true);
+                    // An open cursor can read the rows of this write.
+                    if !connection.is_autocommit() {
+                        self.add_open_cursors(connection);
+                    }
+                }
             }
         }
     }

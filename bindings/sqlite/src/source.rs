@@ -23,7 +23,8 @@ use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
 use crate::missing_trace::{ignores_serialization_errors, may_start_serialization};
 use crate::page_inspections::{
-    CHECK_PRAGMAS, InspectionGuard, create_inspection_error, is_page_inspection,
+    CHECK_PRAGMAS, InspectionGuard, create_inspection_error, interrupt_running_check,
+    is_page_inspection,
 };
 use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, Commit, Overrides, TransactionPages};
@@ -411,9 +412,10 @@ impl PageSource for ReplicaSource {
             let sql = self.is_main_database.then(|| unsafe { self.query_finder.find_new_query() });
             Some(parse_script(sql??, &[]))
         };
-        reader
-            .read_page_for_query(index, page, describe_query)
-            .inspect_err(|error| self.handle_error(error))?;
+        reader.read_page_for_query(index, page, describe_query).inspect_err(|error| {
+            self.handle_error(error);
+            interrupt_running_check(self.get_connection());
+        })?;
         self.retained_pages
             .iter_mut()
             .try_for_each(|it| it.insert_page(index, page.to_vec().into()))
