@@ -1,6 +1,6 @@
 # K372: two wrong offline reads after a write that lacks pages
 
-Status: partly fixed. By reading, a view or trigger that reads `sqlite_sequence` still gets its older row. No attempt was made at that
+Status: partly fixed. A view or trigger that reads `sqlite_sequence` still gets its older row. No attempt was made at that
 
 **Found by** a model tester of the core.
 
@@ -13,6 +13,7 @@ outside the trigger's program, so that table was not among the skipped ones.
 **Fix.** Under `OR IGNORE`, that miss skips the virtual table. After a skipped write, a statement that names `sqlite_sequence` fails with
 `NotResident`. Making the table itself unknown would hide every later insert into an AUTOINCREMENT table (L3).
 
-**Cost.** Such a statement also fails offline if the skipped write has no AUTOINCREMENT table.
+**Cost.** Such a statement also fails offline if the skipped write has no AUTOINCREMENT table. After an `INSERT OR IGNORE` without the content page, every offline
+MATCH on that table gets `NotResident`.
 
-**Test.** `writes/partial_write_shows_wrong_rows`.
+**Test.** `writes/partial_write_shows_wrong_rows`. `known/k372_view_reads_older_sequence` is expected to fail.

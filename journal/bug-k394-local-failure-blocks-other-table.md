@@ -1,6 +1,6 @@
 # K394: a refusal blocks writes to an unrelated table
 
-Status: fixed
+Status: partly fixed. A schema change behind the refused write still blocks all later writes. No attempt was made at that
 
 **Found by** a model tester of earlier fixes.
 
@@ -14,4 +14,4 @@ cancelled the first when it failed there. That blocks each later write whose acc
 
 **Cost.** One compilation and one journal record for each such write.
 
-**Test.** `writes/local_failure_blocks_other_table`.
+**Test.** `writes/local_failure_blocks_other_table`. `known/k394_schema_change_blocks_other_table` is expected to fail.

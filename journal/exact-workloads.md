@@ -74,11 +74,12 @@ A model reviewer who had not written them found each cause plausible, and each e
 
 | Exemption | What it requires now | Still wider than its cause |
 | --- | --- | --- |
-| A blocked write whose blocker is abandoned | Another earlier write was retried or resolved after it became blocked | That write need not be a blocker |
+| A blocked write whose blocker is abandoned | Another earlier write was retried or resolved after it became blocked | That write need not be a blocker, and a failed call counts too |
 | `is_omitted_insert` | The named row is the one that the upsert met | If the upsert made no observed commit |
 | `may_supersede` | The same cell in all three writes | If the local changes are unknown |
 | `is_merged_row`, and the dependencies of a resolved write | Theirs was kept for that row | Any row that a trigger or cascade can reach, and any row if theirs was kept for a read or side effect |
 | `has_no_remaining_change` | Not narrowed | The later write should cover every differing column |
+| `is_blocked_by_void_row` | The error names an own `script` or repeated write | It trusts that error, and checks neither the key nor the omitted row |
 
 Of `contention` seeds 0 to 149 at `7000ffaa`, two failed with the narrower checks. Both were older faults of the checker. In seed 68, a view showed a `script` write that
 changed nothing on a later snapshot. In seed 146, `mine` for a key that both devices had inserted updated the row, so its tag changed without a new row.

@@ -16,3 +16,7 @@ Model testers and fixers reported these while they checked K290 and later bugs. 
 | Clients | The browser takes `basedOn: undefined` as no token. `sync_and_query` drops `was_reset` if its query fails. `lazypage sql --mode script` prints no rows for RETURNING inside BEGIN. |
 | Transport | By reading: hedging continues past a slow `Undecided` reply until the call's timeout. |
 | Servers | Simulation `operations`, seed 1043 near `141ec600`: leadership alternates without end. It did not recur on two later commits. |
+| Servers | A forced survivor's machine dies just after all nodes are ready. The shard then stays in `initialization`, although two stores run (4 of 4). |
+| Tools | `import` and `gc` with `--timeout=5s` still run after 60 s of S3 errors. |
+| Outbox | A device commits a sequential insert and goes offline at once. In about 30% of runs, an UPDATE by that number matches no row, and is later refused. |
+| Pins | A pin is unreadable after an offline UPDATE of a WITHOUT ROWID row with a 3,000-byte key. |

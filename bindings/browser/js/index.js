@@ -13,6 +13,8 @@ const WRITE_OPTIONS = ["mode", "basedOn", "transactionId", "background"];
 const CHECK_SETTINGS = Symbol();
 const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
+/** How long `close` waits for an owner to note that refusals were reported. */
+const REPORT_TIMEOUT_MS = 5000;
 
 /** A misspelled `basedOn` would silently drop its check. */
 function checkOptions(options, knownNames) {
@@ -60,6 +62,8 @@ class Replica extends EventTarget {
   #mayQueue;
   /** The last unfinished `pinQuery` or `unpinQuery` call, by pin name. */
   #lastPinCalls = new Map();
+  /** The last `markRefusalsReported` call, until it ends. */
+  #pendingReport;
 
   constructor({ volume, name = volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, isPersistent) {
     super();
@@ -91,7 +95,13 @@ class Replica extends EventTarget {
    */
   #markRefusalsReported(refusals) {
     const transactionIds = refusals.flatMap(({ transactionId, blockedIds = [] }) => [transactionId, ...blockedIds]);
-    if (transactionIds.length > 0) this.#call({ method: "markRefusalsReported", transactionIds }).catch(() => {});
+    if (transactionIds.length === 0) return;
+    const reply = this.#call({ method: "markRefusalsReported", transactionIds })
+      .catch(() => {})
+      .then(() => {
+        if (this.#pendingReport === reply) this.#pendingReport = undefined;
+      });
+    this.#pendingReport = reply;
   }
 
   /** Waits for an owner, and fails if this handle's settings are invalid. */
@@ -229,7 +239,8 @@ class Replica extends EventTarget {
     this.#channel.updateState({ token });
   }
 
-  close() {
+  async close() {
+    if (this.#pendingReport) await Promise.race([this.#pendingReport, new Promise((resolve) => setTimeout(resolve, REPORT_TIMEOUT_MS))]);
     return this.#channel.close();
   }
 }

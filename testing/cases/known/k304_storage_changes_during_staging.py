@@ -40,9 +40,7 @@ cluster = ServeCluster(shard_count=1)
 cluster.bootstrap_machines()
 (volume,) = cluster.create_volumes(1)
 sender = open_replica()
-writer = lazypage.Client(cluster.client_path, timeout=45).open_replica(
-    volume, cluster.create_path()
-)
+writer = lazypage.Client(cluster.client_path).open_replica(volume, cluster.create_path())
 writer.sync_and_query("SELECT * FROM job")
 S3Handler.build_reply, S3Handler.do_PUT = build_faulty_reply, handle_put
 _, error = capture_error(sender.execute, LARGE_INSERT, mode="script")

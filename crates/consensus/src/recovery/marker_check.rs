@@ -57,6 +57,11 @@ impl MarkerCheck {
         self.loads.iter().any(|load| load.get_result() == Some(&true))
     }
 
+    /// Returns whether a force has ended the era, and neither of the two voters was replaced.
+    pub fn has_only_force_marker(&self) -> bool {
+        self.loads.iter().map(|load| load.get_result()).eq([Some(&false), Some(&true)])
+    }
+
     /// Returns whether the recovery must still wait for the result.
     pub fn is_pending(&self, now: Instant, is_required: bool) -> bool {
         !self.is_found()

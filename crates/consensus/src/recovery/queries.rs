@@ -179,7 +179,9 @@ impl Recovery {
             let voters = membership.configuration.list_voters();
             let is_sole_voter = voters.len() == 1;
             // A lost learner may have replaced one of two voters, which only the marker reveals.
-            let lost_node = lost_node.filter(|node_id| is_sole_voter || voters.contains(node_id));
+            let lost_node = lost_node.filter(|node_id| {
+                is_sole_voter || voters.contains(node_id) || check.has_only_force_marker()
+            });
             let has_answered = |node_id| {
                 node_id == context.node_id
                     || Some(node_id) == lost_node

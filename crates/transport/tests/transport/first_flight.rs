@@ -257,6 +257,7 @@ async fn new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_succe
         ..Default::default()
     };
     let leader_index = find_shard_id("volume", 6) as usize % 3;
+    let mut interactive_counts = [0; 2];
     for index in 0..40 {
         if index == 20 {
             *cluster.handlers[leader_index].behavior.lock() =
@@ -274,11 +275,13 @@ async fn new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_succe
             .unwrap();
         if call_options.is_bulk || start_time.elapsed() < Duration::from_millis(300) {
             assert_eq!(count_requests(&cluster), expected_counts);
+            interactive_counts[index / 20] += usize::from(!call_options.is_bulk);
         } else {
             // An interactive call is hedged after such a stall, and that request may arrive late.
             tokio::time::sleep(Duration::from_secs(2)).await;
         }
     }
+    assert!(!interactive_counts.contains(&0), "every interactive call of a half stalled");
     let error =
         NativeTransport::new(&ClientConfig { hints: "<html>".into(), ..config }).err().unwrap();
     assert!(error.message.contains("`hints` is invalid"), "{error}");
