@@ -1,4 +1,4 @@
-//! Lets a rollback undo exactly its own assignments in [`RowidChanges`].
+//! Lets a rollback undo exactly its own assignments and table replacements in [`RowidChanges`].
 
 use lazypage_core::script::{RowidChanges, SavedAssignments};
 

@@ -27,6 +27,11 @@ CASES: list[tuple[str, list[str], list[str]]] = [
     ("control: rebuild", [], REBUILD_STEPS),
     ("control: undo", [], REUSE_STEPS + UNDO_STEPS),
     ("rebuild after VACUUM", ["VACUUM"], REBUILD_STEPS),
+    (
+        "rollback after the rename",
+        ["VACUUM"],
+        [f"{REBUILD_STEPS[0]}; SAVEPOINT step; ROLLBACK TO step; RELEASE step", *REBUILD_STEPS[1:]],
+    ),
     ("rebuild after the extension", ["extension: INSERT INTO note VALUES (1)"], REBUILD_STEPS),
 ]
 cluster = Cluster("--shards", 1)

@@ -92,9 +92,13 @@ pub struct RowidChanges {
     pub removes_table: bool,
 }
 
-/// The result of [`RowidChanges::save_assignments`]: ranges, each with the index of its table's entry.
+/// The result of [`RowidChanges::save_assignments`].
 #[derive(Clone, Debug, Default)]
-pub struct SavedAssignments(Vec<(usize, Bounds)>);
+pub struct SavedAssignments {
+    /// Each with the index of its table's entry.
+    ranges: Vec<(usize, Bounds)>,
+    replaced_tables: Vec<TableHash>,
+}
 
 impl RowidChanges {
     /// Returns the changes of a commit that has inserted and deleted no row so far.
@@ -141,16 +145,23 @@ impl RowidChanges {
         self.tables.iter().any(|changes| changes.assigned.is_some())
     }
 
-    /// Returns the assignments so far.
+    /// Returns the assignments and the replaced tables so far.
     pub fn save_assignments(&self) -> SavedAssignments {
         let tables = self.tables.iter().enumerate();
-        SavedAssignments(tables.filter_map(|(index, it)| Some((index, it.assigned?))).collect())
+        let replaced_tables = self.tables.iter().filter(|it| it.is_replaced);
+        SavedAssignments {
+            ranges: tables.filter_map(|(index, it)| Some((index, it.assigned?))).collect(),
+            replaced_tables: replaced_tables.map(|it| it.table).collect(),
+        }
     }
 
-    /// Drops the assignments since `saved`, because a rollback may have restored the earlier rows.
+    /// Drops the assignments and table replacements since `saved`, which a rollback has undone.
     pub fn restore_assignments(&mut self, saved: &SavedAssignments) {
-        self.tables.iter_mut().for_each(|changes| changes.assigned = None);
-        for &(index, assigned) in &saved.0 {
+        for changes in &mut self.tables {
+            changes.assigned = None;
+            changes.is_replaced &= saved.replaced_tables.contains(&changes.table);
+        }
+        for &(index, assigned) in &saved.ranges {
             if let Some(changes) = self.tables.get_mut(index) {
                 changes.assigned = Some(assigned);
             }

@@ -24,6 +24,25 @@ const MAX_READ_TOKEN_SAMPLE_BYTES: usize = 32 << 10;
 /// Later statements of a script are recorded without samples.
 const MAX_SCRIPT_SAMPLE_BYTES: usize = 1 << 20;
 
+/// Call it before `step` runs, so that the state that its end saves for a rollback has these tables.
+fn record_replaced_tables(session: &Session, step: &Step<'_>) {
+    let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
+    let rowid_changes = &mut session.handle.callbacks.tracker.borrow_mut().rowid_changes;
+    rowid_changes.removes_table |= accesses.drops_table || prepared.verb == Verb::Rename;
+    let dropped_tables = accesses.discarded_tables.iter().filter(|_| accesses.drops_table);
+    dropped_tables
+        .chain(&accesses.created_tables)
+        .for_each(|name| rowid_changes.add_replaced_table(name));
+    if prepared.verb == Verb::Rename {
+        let tokens = tokenize(&step.statement.sql).filter(|it| it.text != ";");
+        if let [.., old_name, _, _, new_name] = &Vec::from_iter(tokens)[..] {
+            for name in [old_name, new_name] {
+                rowid_changes.add_replaced_table(&unquote_token(name.text));
+            }
+        }
+    }
+}
+
 impl Transaction {
     /// Runs `statement`. `parameters` are those of the script that the transaction began with.
     ///
@@ -76,6 +95,7 @@ impl Transaction {
         if suspends_foreign_keys {
             session.apply_settings(settings.with(Setting::ForeignKeys, false))?;
         }
+        record_replaced_tables(session, &step);
         let effects = match leaves_transaction {
             true => self.run_outside_transaction(session, &step, sink),
             false => run_step(session, &step, &arguments.values, sink),
@@ -152,22 +172,9 @@ impl Transaction {
         }
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
         let rowid_changes = &mut tracker.rowid_changes;
-        rowid_changes.removes_table |= accesses.drops_table || prepared.verb == Verb::Rename;
-        let dropped_tables = accesses.discarded_tables.iter().filter(|_| accesses.drops_table);
-        dropped_tables
-            .chain(&accesses.created_tables)
-            .for_each(|name| rowid_changes.add_replaced_table(name));
         match prepared.verb {
             _ if edits_schema => *rowid_changes = RowidChanges::default(),
             Verb::Vacuum => rowid_changes.mark_unknown(),
-            Verb::Rename => {
-                let tokens = tokenize(&step.statement.sql).filter(|it| it.text != ";");
-                if let [.., old_name, _, _, new_name] = &Vec::from_iter(tokens)[..] {
-                    for name in [old_name, new_name] {
-                        rowid_changes.add_replaced_table(&unquote_token(name.text));
-                    }
-                }
-            }
             _ => {}
         }
         if changes_schema
