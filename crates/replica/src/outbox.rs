@@ -267,16 +267,6 @@ impl ReplicaState {
         })
     }
 
-    /// Returns the LSN of the last commit above the snapshot that numbered a row of a sequential table.
-    fn find_last_numbering_lsn(&self) -> Option<Lsn> {
-        let entries = &self.ledger.entries;
-        let commits = entries.get_index().committed.iter().rev().take(MAX_SEARCHED_ENTRY_COUNT);
-        commits
-            .map(|(_, sequence)| entries.get_entry(*sequence))
-            .find(|entry| entry.rows.as_ref().is_some_and(|it| !it.sequential_rowids.is_empty()))?
-            .get_applied_lsn()
-    }
-
     /// Stores `entry`, which has its sequence, durably and together with `changes`.
     pub(crate) fn store_new_entry(
         &mut self,
@@ -287,8 +277,7 @@ impl ReplicaState {
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
         if let Some(script) = &mut entry.new_script {
             if script.reuse_check == ReuseCheck::SinceBase
-                && let Some(lsn) =
-                    self.find_last_assignment_lsn().max(self.find_last_numbering_lsn())
+                && let Some(lsn) = self.find_last_assignment_lsn()
             {
                 Arc::make_mut(script).reuse_check = ReuseCheck::AfterOwnAssignments(lsn);
             }

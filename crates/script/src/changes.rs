@@ -196,10 +196,8 @@ impl ChangeTracker {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
-        // The later writes of a script's own device cannot tell its assignments from another's, apart
-        // from the numbers of a sequential table, which they see only after its outcome.
-        let is_sequential = self.rowids.find_sequential_ordinal(table, rowid).is_some();
-        if !self.is_commit || (is_sequential && !self.rowids.is_native()) {
+        // The later writes of a script's own device cannot tell its assignments from another's.
+        if !self.is_commit {
             self.rowid_changes.add_assignment(&table.name, rowid);
         }
         self.effects.iter_mut().for_each(|effects| effects.add_native_rowid(root_page, rowid));
