@@ -144,6 +144,18 @@ impl MovedRowids {
             || find_integers(recorded).any(|integer| self.unused.contains(&integer))
     }
 
+    /// Returns whether `run` merges the recorded `change`, an insert, into another device's row,
+    /// although its key may contain a moved rowid. That row then belongs to another parent.
+    pub fn merges_moved_key(&self, run: &StatementRun, change: &RowChange) -> bool {
+        let mut integers = change.key.iter().flat_map(|(_, value)| find_integers(value));
+        let is_kept = |it: &RowChange| (it.ordinal, it.kind) == (change.ordinal, change.kind);
+        run.rewriting.is_conflicting
+            && change.kind == RowChangeKind::Insert
+            && !has_assigned_key(change)
+            && integers.any(|integer| self.known_moves.contains(&integer))
+            && !run.rewriting.expected_changes.iter().any(is_kept)
+    }
+
     /// Returns whether the recorded `change` may name a row by a rowid that it no longer has.
     pub fn is_named_by(&self, change: &RowChange) -> bool {
         let is_insert = change.kind == RowChangeKind::Insert;

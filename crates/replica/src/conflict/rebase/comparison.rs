@@ -157,6 +157,9 @@ impl Rebase<'_, '_> {
                     && it.kind != RowChangeKind::Insert
                     && it.key[0].0 == "rowid";
                 moved.is_named_by(it) || (is_renumberable && self.may_be_renumbered)
+            }) || run.old_changes.iterate_primary().any(|change| {
+                moved.merges_moved_key(&run, change)
+                    && planner.choice.is_some_and(|it| !it.keeps_theirs(&change.table, &change.key))
             });
             let stores_unused_rowid =
                 run.iterate_new_changes().any(|it| moved.stores_unused_rowid(it));
