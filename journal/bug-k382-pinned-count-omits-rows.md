@@ -8,6 +8,7 @@ Found by a model tester of the clients. With `SELECT count(*) FROM visit WHERE o
 
 **Fix.** SQLite also reports each row that a seek, lookup, scan or `OP_Count` visits. Those that it does not read have a limit of 4,096 of their own, and get the page budget that the others leave. So a large count cannot displace a row that a pin kept before.
 
-**Cost.** Such a pin keeps more pages, within the existing limit. A range of rowids also keeps the pages of the row that ends it.
+**Cost.** Such a pin keeps more pages, within the existing limit. A range of rowids also keeps the pages of the row that ends it. A pinned count of 20,000 rows
+downloads 690 kB instead of 38 kB.
 
 **Tests.** `device/pinned_count_omits_rows`.

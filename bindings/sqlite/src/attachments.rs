@@ -80,12 +80,12 @@ impl Attachments {
         Ok(())
     }
 
-    /// Call it before the write lock is granted. If BEGIN locks another durable database too, a
+    /// Call it before the write lock is granted. If BEGIN locks another database too, a
     /// connection without the trace gets the profile callback. With an attached volume it has that already.
     pub fn observe_write_targets(&self) {
         let mut statements = self.connection.iterate_running_statements();
         if self.is_main_database()
-            && self.others.iter().any(|other| other.is_durable)
+            && self.others.iter().any(|other| other.name_address != 0)
             && statements.any(|it| strip_keyword(&it.read_sql(), "begin").is_some())
         {
             _ = self.connection.query_in_file_method(&self.volume, || {

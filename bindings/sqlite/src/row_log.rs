@@ -89,7 +89,7 @@ pub struct RowLog {
     /// The result of `sqlite3_total_changes` after the last statement.
     previous_total_changes: i64,
     /// Whether a statement whose target is a table or view of the volume has changed a row.
-    /// It is maintained only while another durable database is locked for writing.
+    /// It is maintained only while another database is locked for writing.
     pub is_write_target: bool,
     pub untraced_reads: UntracedReadDetector,
     untraced_triggers: UntracedTriggerDetector,
@@ -179,6 +179,12 @@ impl RowLog {
         let total_changes = connection.get_counters().total_changes;
         std::mem::replace(&mut self.previous_total_changes, total_changes) != total_changes
             && self.expected_total_changes.is_some()
+    }
+
+    /// Returns whether only the profile callback has reported a write of the volume. The events of a
+    /// failed statement can hide that write from `sqlite3_total_changes`.
+    pub fn has_untraced_write(&self) -> bool {
+        self.is_write_target && !self.is_commit_traced
     }
 
     pub fn has_events(&self) -> bool {

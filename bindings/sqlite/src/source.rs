@@ -225,6 +225,7 @@ impl ReplicaSource {
         self.is_locked_by_statement
             || connection.find_running_write().is_some()
             || row_log.has_events()
+            || row_log.has_untraced_write()
             || (has_unobserved_change && may_be_own_change())
     }
 

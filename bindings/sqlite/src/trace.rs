@@ -80,7 +80,7 @@ pub fn record_write_target(
         has_changed_row |= state.row_log.lock().update_total_changes(connection);
     }
     let mut schemas = if has_changed_row { connection.list_schemas() } else { return };
-    schemas.retain(|schema| schema.is_durable && schema.has_write_lock);
+    schemas.retain(|schema| schema.has_write_lock);
     if schemas.len() > 1
         && let Some(name) = find_written_schema(connection, &read_sql(), true)
         && let Some(schema) = schemas.iter().find(|it| it.get_name().eq_ignore_ascii_case(&name))

@@ -117,8 +117,12 @@ impl Shard {
         names: &NameReservation,
     ) -> Result<(Vec<Selection>, Vec<Vec<Layer>>)> {
         let convert_selection = |selection: Selection| async move {
-            let (head, _, entries) = &selection;
+            let (head, start_count, entries) = &selection;
             let read = self.read_volume(head.volume_id, |volume| {
+                // A cancelled flush can still apply. The layers then no longer end with the deltas' bases.
+                if volume.get_flushed_outcome_count() != *start_count {
+                    bail!(Unavailable, "an earlier flush has moved the start of the tail");
+                }
                 Ok(convert_tail(&self.layer_store, volume, entries))
             });
             (read.await, selection)
