@@ -20,3 +20,4 @@ Model testers and fixers reported these while they checked K290 and later bugs. 
 | Tools | `import` and `gc` with `--timeout=5s` still run after 60 s of S3 errors. |
 | Outbox | A device commits a sequential insert and goes offline at once. In about 30% of runs, an UPDATE by that number matches no row, and is later refused. |
 | Pins | A pin is unreadable after an offline UPDATE of a WITHOUT ROWID row with a 3,000-byte key. |
+| Extension | By reading: K404 may remain if the temporary table is created after the assignment, or a temporary trigger assigns the value. |
