@@ -19,19 +19,25 @@ pub enum Layout {
     /// That of release 0.2.0. It is the default, because that release stored no `Layout`.
     #[default]
     Version2,
-    /// The current one.
+    /// That of release 0.3.0.
     Version3,
+    /// The current one.
+    Version4,
 }
 
 impl Layout {
     /// Returns the layout of a format that had version 2 in release 0.2.0.
     pub fn from_version(version: impl Into<u32>) -> Self {
-        if version.into() <= 2 { Self::Version2 } else { Self::Version3 }
+        match version.into() {
+            ..=2 => Self::Version2,
+            3 => Self::Version3,
+            _ => Self::Version4,
+        }
     }
 }
 
 thread_local! {
-    static LAYOUT: Cell<Layout> = const { Cell::new(Layout::Version3) };
+    static LAYOUT: Cell<Layout> = const { Cell::new(Layout::Version4) };
 }
 
 /// Runs `transcode`, which encodes or decodes values in `layout`.
@@ -55,6 +61,13 @@ pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     with_layout(Layout::Version2, || T::deserialize(deserializer))
 }
 
+/// Decodes a field that always has [`Layout::Version3`].
+pub fn deserialize_version3<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    with_layout(Layout::Version3, || T::deserialize(deserializer))
+}
+
 /// Decodes a field whose type is `Old` in [`Layout::Version2`].
 pub fn convert_field<'de, Old, T, D>(deserializer: D) -> Result<T, D::Error>
 where
@@ -64,7 +77,7 @@ where
 {
     match LAYOUT.get() {
         Layout::Version2 => Old::deserialize(deserializer).map(Into::into),
-        Layout::Version3 => T::deserialize(deserializer),
+        Layout::Version3 | Layout::Version4 => T::deserialize(deserializer),
     }
 }
 
@@ -79,7 +92,7 @@ pub mod added_field {
     ) -> Result<S::Ok, S::Error> {
         match LAYOUT.get() {
             Layout::Version2 => serializer.serialize_unit(),
-            Layout::Version3 => value.serialize(serializer),
+            Layout::Version3 | Layout::Version4 => value.serialize(serializer),
         }
     }
 
@@ -89,7 +102,33 @@ pub mod added_field {
     ) -> Result<T, D::Error> {
         match LAYOUT.get() {
             Layout::Version2 => Ok(T::default()),
-            Layout::Version3 => T::deserialize(deserializer),
+            Layout::Version3 | Layout::Version4 => T::deserialize(deserializer),
+        }
+    }
+}
+
+/// Encodes and decodes a field that only [`Layout::Version4`] has.
+pub mod added_in_version4 {
+    use super::*;
+
+    /// Encodes `value`, or nothing in an earlier layout.
+    pub fn serialize<T: Serialize, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        match LAYOUT.get() {
+            Layout::Version2 | Layout::Version3 => serializer.serialize_unit(),
+            Layout::Version4 => value.serialize(serializer),
+        }
+    }
+
+    /// Decodes a value, or returns the default in an earlier layout.
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        match LAYOUT.get() {
+            Layout::Version2 | Layout::Version3 => Ok(T::default()),
+            Layout::Version4 => T::deserialize(deserializer),
         }
     }
 }
@@ -121,6 +160,6 @@ mod tests {
         let text = include_str!("../../cli/tests/fixtures/0.2.0/read-token").trim();
         let token: crate::script::ReadToken = text.parse().unwrap();
         let encoded = with_layout(Layout::Version2, || token.to_string());
-        assert_eq!(encoded.strip_prefix("r3."), text.strip_prefix("r2."));
+        assert_eq!(encoded.strip_prefix("r4."), text.strip_prefix("r2."));
     }
 }

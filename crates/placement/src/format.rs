@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, Topology};
 
-pub(crate) const FORMAT_VERSION: u8 = 3;
+pub(crate) const FORMAT_VERSION: u8 = 4;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     frame_payload(&postcard::to_stdvec(value).expect("the value has a postcard encoding"))
@@ -34,7 +34,9 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
                 1 => with_layout(Layout::Version2, || {
                     postcard::from_bytes(&[payload, &[0]].concat())
                 }),
-                2 => with_layout(Layout::Version2, || postcard::from_bytes(payload)),
+                2 | 3 => {
+                    with_layout(Layout::from_version(*version), || postcard::from_bytes(payload))
+                }
                 _ => {
                     return Err(Error::Refused(format!(
                         "placement data has format version {version}; expected {FORMAT_VERSION}"
@@ -50,7 +52,7 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
 /// Decodes a stored topology, and derives what an earlier release recorded elsewhere.
 pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
     let mut topology: Topology = decode_value(data)?;
-    if data[0] < FORMAT_VERSION {
+    if data[0] < 3 {
         topology.confirm_addresses();
         for id in topology.recent_change_ids.iter_ids() {
             topology.storage.start_ids.insert_id(*id, ());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lazypage_consensus::{BoxError, LogPosition, SnapshotFuture, StateMachine};
 use parking_lot::Mutex;
 
-use crate::format::{FORMAT_VERSION, decode_topology, encode_value};
+use crate::format::{decode_topology, encode_value};
 use crate::{Directory, Topology};
 
 pub(crate) struct MetadataMachine {
@@ -43,7 +43,7 @@ impl StateMachine for MetadataMachine {
         let mut topology =
             Arc::new(decode_topology(&command).expect("this version can read the metadata log"));
         // The first command of an era. Those of earlier releases must be replayed as they were.
-        if topology.get_era() < position.get_era() && command[0] == FORMAT_VERSION {
+        if topology.get_era() < position.get_era() && command[0] >= 3 {
             let newest =
                 std::cmp::max_by_key(self.topology.lock().clone(), topology, |it| it.version);
             topology = newest.enter_era(position.get_era());

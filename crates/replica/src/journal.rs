@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::store::{DeviceFile, DeviceStore};
 
 /// The version of the journals' framing and of the records in them.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 const MAGIC: &[u8; 8] = b"lazypage";
 const FILE_HEADER_BYTES: usize = 20;

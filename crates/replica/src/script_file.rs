@@ -121,7 +121,7 @@ impl ScriptFile {
         }
         let skeleton = encode_value(&skeleton)?;
         if parameters.is_empty() && skeleton.len() <= MAX_JOURNAL_SCRIPT_BYTES {
-            return Ok((StoredScript::Journal(skeleton.into(), Layout::Version3), wire_bytes));
+            return Ok((StoredScript::Journal(skeleton.into(), Layout::Version4), wire_bytes));
         }
         let is_skeleton_staged = is_uploaded && wire_bytes > MAX_INLINE_SKELETON_BYTES;
         let mut extent = Extent {
@@ -130,7 +130,7 @@ impl ScriptFile {
             values: Vec::new(),
             skeleton_bytes: convert_length(&skeleton)?,
             skeleton_checksum: compute_checksum(&skeleton),
-            layout: Layout::Version3,
+            layout: Layout::Version4,
         };
         let contents = parameters.into_iter().map(|(_, value)| encode_value(&value));
         let contents = contents.chain(is_skeleton_staged.then(|| encode_value(&wire_skeleton)));

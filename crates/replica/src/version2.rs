@@ -59,7 +59,9 @@ impl ReplicaState {
     pub(crate) fn convert_staged_skeletons(&mut self) -> Result<()> {
         let is_outdated = |entry: &&OutboxEntry| {
             let extent = entry.get_extent();
-            extent.is_some_and(|it| it.layout == Layout::Version2 && it.has_staged_skeleton())
+            extent.is_some_and(|extent| {
+                extent.layout != Layout::Version4 && extent.has_staged_skeleton()
+            })
         };
         for mut entry in self.iterate_entries().filter(is_outdated).cloned().collect::<Vec<_>>() {
             match self.load_script(&entry) {

@@ -21,7 +21,7 @@ use crate::{
     state::{ShardHeader, ShardState, Volume, version1},
 };
 
-const CHECKPOINT_VERSION: u8 = 3;
+const CHECKPOINT_VERSION: u8 = 4;
 const POINTER_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "shard checkpoint";
 

@@ -21,7 +21,7 @@ use crate::{
     state::{ValuePart, Volume, version1},
 };
 
-const COMMAND_VERSION: u8 = 3;
+const COMMAND_VERSION: u8 = 4;
 const FORMAT_NAME: &str = "shard command";
 
 /// The time at which the leader proposed a command.

@@ -13,7 +13,8 @@ use crate::{
     version2::{Layout, with_layout},
 };
 
-const FORMAT_PREFIX: &str = "r3.";
+const FORMAT_PREFIX: &str = "r4.";
+const VERSION_3_PREFIX: &str = "r3.";
 const VERSION_2_PREFIX: &str = "r2.";
 const VERSION_1_PREFIX: &str = "r1.";
 
@@ -54,6 +55,8 @@ impl FromStr for ReadToken {
 
     fn from_str(text: &str) -> Result<Self> {
         let token = if let Some(payload) = text.strip_prefix(FORMAT_PREFIX) {
+            decode_payload(payload, Layout::Version4)
+        } else if let Some(payload) = text.strip_prefix(VERSION_3_PREFIX) {
             decode_payload(payload, Layout::Version3)
         } else if let Some(payload) = text.strip_prefix(VERSION_2_PREFIX) {
             decode_payload(payload, Layout::Version2)

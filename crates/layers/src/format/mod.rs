@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{LayerError, Result};
 
 /// The version of the layer format that this build writes. It also reads every earlier one.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 
 /// The position of a blob within its layer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,7 @@ enum StoredRecord<T> {
     Commit(CommitRecord),
     OutcomeVersion1(version1::OutcomeRecord),
     OutcomeVersion2(#[serde(deserialize_with = "version2::deserialize")] OutcomeRecord),
+    OutcomeVersion3(#[serde(deserialize_with = "version2::deserialize_version3")] OutcomeRecord),
     Outcome(T),
 }
 
@@ -45,9 +46,9 @@ impl From<StoredRecord<OutcomeRecord>> for Record {
         match stored {
             StoredRecord::Commit(commit) => Self::Commit(commit),
             StoredRecord::OutcomeVersion1(outcome) => Self::Outcome(outcome.into()),
-            StoredRecord::OutcomeVersion2(outcome) | StoredRecord::Outcome(outcome) => {
-                Self::Outcome(outcome)
-            }
+            StoredRecord::OutcomeVersion2(outcome)
+            | StoredRecord::OutcomeVersion3(outcome)
+            | StoredRecord::Outcome(outcome) => Self::Outcome(outcome),
         }
     }
 }
