@@ -9,6 +9,7 @@ mod conflict;
 mod derived;
 mod effects;
 mod expectation;
+mod keys;
 pub mod random_keys;
 mod read_token;
 mod row_change;
@@ -28,6 +29,7 @@ pub use effects::{
 pub use expectation::{
     ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
 };
+pub use keys::*;
 pub use read_token::{ReadToken, TokenQuery};
 pub use row_change::{
     AssignedRowid, BoxedChangeDetails, ChangeDetails, ChangeSource, RowChange, RowChangeKind,
@@ -100,6 +102,9 @@ pub struct Script {
     pub reuse_check: ReuseCheck,
     #[serde(with = "crate::decoded_size::counted_box")]
     pub write_set: Box<WriteSet>,
+    /// The view in which the script saw its rows. `None` stands for the default.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub basis: Option<Box<RowBasis>>,
 }
 
 impl Script {
@@ -112,6 +117,7 @@ impl Script {
             based_on: self.based_on.clone(),
             rowids: self.rowids.clone(),
             write_set: Box::default(),
+            basis: self.basis.clone(),
             ..*self
         };
         if self.is_recorded() {

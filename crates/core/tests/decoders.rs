@@ -165,7 +165,7 @@ proptest! {
 
     #[test]
     fn read_token_round_trips(sql: String, seed: u64, position: Index) {
-        let query = TokenQuery { statement: Statement::new(sql), time_ms: 1, seed, settings: Default::default(), time_zone: Default::default() };
+        let query = TokenQuery { statement: Statement::new(sql), time_ms: 1, seed, ..Default::default() };
         let token = ReadToken { queries: vec![query] };
         let text = token.to_string();
         prop_assert_eq!(text.parse::<ReadToken>()?, token);

@@ -7,7 +7,7 @@ mod splice;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, PageContent, PageDelta, PageIndex, PageSize, Result,
     SnapshotId, TransactionId,
-    script::{RowidChanges, Rows},
+    script::{KeyList, RowBasis, RowidChanges, Rows},
     wire::{Chunk, OVERFLOW_HEADER_BYTES, Operation, PageCommit, SplicedPages},
 };
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,12 @@ pub struct PageWrite {
     pub rowid_changes: RowidChanges,
     /// The `user_version` that the application was written for, if the caller sets it.
     pub user_version: Option<i32>,
+    /// The keys that the write changed. They are unknown unless the caller sets them.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub keys: KeyList,
+    /// See [`PageCommit::token_bases`].
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub token_bases: Vec<(u32, RowBasis)>,
 }
 
 /// A [`PageWrite`] as release 0.1.0 stored it.
@@ -70,6 +76,8 @@ impl From<PageWriteVersion1> for PageWrite {
             splices: Vec::new(),
             inline_pages: old.inline_pages,
             rowid_changes: RowidChanges::default(),
+            keys: KeyList::default(),
+            token_bases: Vec::new(),
             user_version: None,
         }
     }
@@ -123,6 +131,8 @@ impl PageWrite {
             splices: Vec::new(),
             inline_pages: is_inline.then_some(inline_pages),
             rowid_changes: RowidChanges::default(),
+            keys: KeyList::default(),
+            token_bases: Vec::new(),
             user_version: None,
         })
     }
@@ -259,6 +269,8 @@ impl PageWrite {
             chunk_count: self.get_chunk_count(),
             content: self.inline_pages.is_none().then_some(self.content_digest),
             rowid_changes: self.rowid_changes.clone(),
+            keys: self.keys.clone(),
+            token_bases: self.token_bases.clone(),
             user_version: self.user_version,
             rows,
         }

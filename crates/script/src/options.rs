@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lazypage_core::script::{
-    ReadToken, ReusedRowids, RowidAllocator, RowidChanges, Rows, Script, Settings, ShownRow,
+    KeyList, ReadToken, ReusedRowids, RowFates, RowidAllocator, RowidChanges, Rows, Script,
+    Settings, ShownRow,
 };
 use lazypage_core::{Error, ErrorKind, TablePermissions, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
@@ -152,6 +153,8 @@ pub struct RunOptions {
     pub rowid_allocator: Option<RowidAllocator>,
     /// In `Verify` mode, an UPDATE of one of these rows compares the whole row.
     pub reused_rowids: ReusedRowids,
+    /// In `Verify` mode: what has become of the rows of the script's view.
+    pub row_fates: RowFates,
     /// Replaces the limits of a sandboxed connection for this transaction.
     pub sandbox: Option<Sandbox>,
 }
@@ -192,6 +195,8 @@ pub struct Execution {
     pub settings: Settings,
     /// Must be committed together with `changes`.
     pub rowid_changes: RowidChanges,
+    /// Must be committed together with `changes`.
+    pub keys: KeyList,
     /// In the two recording modes: the rows that a later write can name.
     pub shown_rows: Vec<ShownRow>,
     /// Further names of its rows, if they are random.

@@ -184,6 +184,7 @@ impl Transaction {
             read_token: self.read_token.filter(|_| !self.is_write),
             settings,
             rowid_changes: tracker.rowid_changes,
+            keys: Default::default(),
             shown_rows: tracked.shown_rows,
             unclassified_values: tracked.unclassified_values,
             kept_rowids: tracked.kept_rowids,
@@ -262,6 +263,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         reuse_check: script.reuse_check,
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
+        basis: script.basis.clone(),
         ..Script::default()
     })
 }

@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ReusedRowids, Rows, Script, Value};
-use crate::{Error, ErrorKind};
+use super::{ReplacedRows, ReusedRowids, RowFate, Rows, Script, Value};
+use crate::{Error, ErrorKind, Lsn};
 
 /// Rows of each side that an error message shows.
 const MESSAGE_ROW_COUNT: usize = 4;
@@ -52,9 +52,24 @@ pub struct Conflict {
     pub found: Rows,
     /// The rowids that may belong to other rows than when the write was made. Set by the server.
     pub reused_rowids: ReusedRowids,
+    /// Rowids whose rows at `checked_lsn`, if any, are not those of the write's view. Set by the
+    /// server, which omits those beyond a limit.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub replaced_rows: Vec<ReplacedRows>,
+    /// The snapshot on which the server refused the write.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub checked_lsn: Option<Lsn>,
 }
 
 impl Conflict {
+    /// Returns the fate with which `replaced_rows` names `rowid` of `table`.
+    pub fn find_fate(&self, table: &str, rowid: i64) -> Option<RowFate> {
+        let has_row = |rows: &&ReplacedRows| {
+            rows.rowids.contains(&rowid) && rows.table.eq_ignore_ascii_case(table)
+        };
+        self.replaced_rows.iter().find(has_row).map(|rows| rows.fate)
+    }
+
     /// Sets the expected rows, and removes the rows that both sides have, unless only their order
     /// differs.
     pub fn set_expected(&mut self, mut expected: Rows) {

@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 
-use super::{Settings, Statement, TimeZone};
+use super::{RowBasis, Settings, Statement, TimeZone};
 use crate::{
     Error, Result, bail, error, version1,
     version2::{Layout, with_layout},
@@ -34,6 +34,9 @@ pub struct TokenQuery {
     pub seed: u64,
     pub settings: Settings,
     pub time_zone: TimeZone,
+    /// The rows that the query read. A write conflicts if one of them is replaced.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub basis: Option<Box<RowBasis>>,
 }
 
 impl ReadToken {

@@ -12,7 +12,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::rowids::get_slot_bits;
+use super::{
+    RowFate, UnlistedCommits,
+    rowids::{MIN_RESERVED_ROWID, get_slot_bits},
+};
 use crate::Lsn;
 
 /// Beyond this, the history starts again.
@@ -381,6 +384,35 @@ impl RowidHistory {
             self.unknown_lsn.get_or_insert(self.floor_lsn);
             self.floor_lsn = lsn;
         }
+    }
+
+    /// Returns whether no commit after `view_lsn` can have deleted a row.
+    pub(crate) fn keeps_all_rows(&self, view_lsn: Lsn) -> bool {
+        self.floor_lsn <= view_lsn
+            && self.tables.values().all(|history| history.deleted == Bounds::EMPTY)
+    }
+
+    /// Returns what the commits after `view_lsn` may have done to the table `name`.
+    pub(crate) fn describe_table(&self, name: &str, view_lsn: Lsn) -> UnlistedCommits {
+        let table = hash_table_name(name);
+        let is_rewritten = view_lsn < self.unknown_lsn.unwrap_or(self.floor_lsn)
+            || (view_lsn < self.floor_lsn
+                && self.replacement_lsns.get(&table).is_some_and(|lsn| *lsn > view_lsn));
+        let mut commits = UnlistedCommits { is_rewritten, ..UnlistedCommits::default() };
+        let Some(history) = self.tables.get(&table) else { return commits };
+        // The bounds also cover reserved rowids that were never used.
+        let Bounds(lowest, highest) = history.deleted;
+        commits.deleted.insert_range(lowest..=highest.min(MIN_RESERVED_ROWID - 1));
+        commits.possibly_deleted.insert_range(lowest.max(MIN_RESERVED_ROWID)..=highest);
+        let reuses = history.reuses.iter().map(|entry| (entry, RowFate::PossiblyReplaced(entry.0)));
+        let assignments =
+            history.assignments.iter().map(|entry| (entry, RowFate::Replaced(entry.0)));
+        for (&(lsn, Bounds(start, end)), fate) in reuses.chain(assignments) {
+            if lsn > view_lsn && start <= end {
+                commits.fates.insert(start..=end, fate);
+            }
+        }
+        commits
     }
 
     /// Returns the rowids that commits after `base_lsn` may have reused.

@@ -35,6 +35,8 @@ const EPOCH_MS: u64 = 1_735_689_600_000;
 const TICK_MS: u64 = 250;
 /// A clock selects a block in this range. The blocks above it remain for a clock that is wrong.
 const CLOCK_BLOCKS: Range<u64> = 1 << 24..1 << 32;
+/// No reserved rowid is lower.
+pub(super) const MIN_RESERVED_ROWID: i64 = (CLOCK_BLOCKS.start << BLOCK_SHIFT) as i64;
 const BLOCK_LIMIT: u64 = 1 << 33;
 
 /// Ids that a script reserves if it is queued without a local run, besides one for each statement.

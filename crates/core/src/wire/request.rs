@@ -8,7 +8,7 @@ use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdmi
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId,
-    script::{RowidChanges, Rows, Script, ShortHash},
+    script::{KeyList, RowBasis, RowidChanges, Rows, Script, ShortHash},
 };
 
 /// A request and its authorization.
@@ -192,6 +192,7 @@ pub struct Write {
 
 /// What a write changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is a common one")]
 pub enum WriteBody {
     /// `strict` mode.
     Pages(PageCommit),
@@ -229,6 +230,12 @@ pub struct PageCommit {
     pub user_version: Option<i32>,
     /// The result of the SQL that made the pages. The outcome repeats it, also to a repetition.
     pub rows: Rows,
+    /// The keys that the pages change, if the device knows them.
+    pub keys: KeyList,
+    /// The rows of the read token that the device has verified, by the index of their query. The
+    /// write conflicts if one of them is replaced.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub token_bases: Vec<(u32, RowBasis)>,
 }
 
 /// Part of a large commit. Chunks and inline pages cover disjoint pages.

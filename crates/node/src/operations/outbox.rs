@@ -42,7 +42,7 @@ pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
     let base_lsn = reference.created_lsn.unwrap_or(0);
     let create_intent = |script| Intent::Script { script: Arc::new(script), base_lsn };
     let intent = match body {
-        WriteBody::Pages(commit) => Intent::Pages(commit),
+        WriteBody::Pages(commit) => Intent::Pages(Box::new(commit)),
         WriteBody::Script(script) => {
             check_script_size(&script).map_or_else(Intent::Refused, |()| create_intent(*script))
         }

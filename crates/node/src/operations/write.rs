@@ -26,7 +26,7 @@ use crate::sequencer::{Action, Decision, PreparedPages, Sequencer, TurnResult};
 
 /// What a write asks for.
 pub enum Intent {
-    Pages(PageCommit),
+    Pages(Box<PageCommit>),
     /// `base_lsn` is at or below the snapshot on which the expectations were recorded.
     Script {
         script: Arc<Script>,

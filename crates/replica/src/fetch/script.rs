@@ -49,6 +49,7 @@ pub fn shorten_script(script: &Script, byte_limit: usize) -> Script {
         based_on: script.based_on.clone(),
         rowids: script.rowids.clone(),
         write_set: Box::default(),
+        basis: script.basis.clone(),
         ..*script
     };
     shortened.to_wire()

@@ -96,6 +96,14 @@ impl PageWrite {
         let positions = other_positions.into_iter().chain(spliced_positions);
         let pages = positions.map(|position| self.pages[position].clone()).collect();
         let (inline_pages, rowid_changes) = (None, self.rowid_changes.clone());
-        Ok(Some(Self { pages, splices, inline_pages, rowid_changes, ..*self }))
+        Ok(Some(Self {
+            pages,
+            splices,
+            inline_pages,
+            rowid_changes,
+            keys: self.keys.clone(),
+            token_bases: self.token_bases.clone(),
+            ..*self
+        }))
     }
 }

@@ -412,8 +412,14 @@ impl Transaction {
             local_time.require_zone();
         }
         let time_zone = local_time.complete_zone();
-        let query =
-            TokenQuery { statement, time_ms: self.time_ms, seed: step.seed, settings, time_zone };
+        let query = TokenQuery {
+            statement,
+            time_ms: self.time_ms,
+            seed: step.seed,
+            settings,
+            time_zone,
+            basis: None,
+        };
         self.read_token.get_or_insert_default().queries.push(query);
     }
 }

@@ -1,0 +1,49 @@
+//! The view in which a write or a query saw its rows.
+
+use serde::{Deserialize, Serialize};
+
+use super::TableRowids;
+use crate::{Lsn, TransactionId};
+
+/// The limit on [`RowBasis::origins`].
+pub const MAX_ROW_ORIGIN_COUNT: usize = 4096;
+
+/// Says which row each rowid of a write or query means.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowBasis {
+    pub view: ViewLsn,
+    /// The rows of a query. A write needs none, since its run on the server finds them. A conflict
+    /// names the replaced ones among them.
+    pub rowids: TableRowids,
+    /// The rows that are newer than `view`.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub origins: Vec<RowOrigin>,
+}
+
+/// The snapshot of a view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewLsn {
+    /// The write's [`created_lsn`](crate::wire::WriteRef::created_lsn).
+    #[default]
+    Created,
+    At(Lsn),
+    /// It is not in this volume's history, so every row counts as rewritten.
+    Unknown,
+}
+
+/// Rows for which only the commits after `source` count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowOrigin {
+    pub source: RowSource,
+    /// `None` stands for all rows.
+    pub rowids: Option<TableRowids>,
+}
+
+/// Where a view has a row from, if not from its snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowSource {
+    /// The device's own write. It counts only for the rows that its commit inserted or rewrote.
+    Write(TransactionId),
+    /// A later snapshot, whose rows the resolution of a conflict has accepted.
+    Snapshot(Lsn),
+}

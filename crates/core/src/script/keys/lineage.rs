@@ -1,0 +1,168 @@
+//! Decides the fates of one table's rows.
+//!
+//! A row is replaced if its rowid was inserted after the view, and the view's row may have been
+//! removed. An insert alone is no evidence, since the row may be the device's own. So a table
+//! without a removal needs no lookup.
+
+use rangemap::RangeInclusiveMap;
+
+use super::{
+    FateMap, KeyEntry, KeyEvent, KeyQuery, KeySource, RowFate, RowidSet, TableId,
+    catalog::TableLsns, rowid_set::intersect_ranges,
+};
+use crate::{Lsn, Result};
+
+/// A table that has had the name since the view.
+#[derive(Clone, Debug)]
+pub(super) struct LineageMember {
+    pub table: TableId,
+    pub lsns: TableLsns,
+    /// Unless it is the view's table: the rows that were inserted up to this LSN may be copies of
+    /// the view's rows.
+    pub arrival_lsn: Option<Lsn>,
+}
+
+/// What is known of one table in the commits after a view that have no key lists.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct UnlistedCommits {
+    /// Whether they may have done anything to it.
+    pub is_rewritten: bool,
+    /// A superset of the rowids that they deleted, apart from `possibly_deleted`.
+    pub deleted: RowidSet,
+    /// Likewise for reserved rowids. An insert of one is usually its first, so values decide.
+    pub possibly_deleted: RowidSet,
+    pub fates: FateMap,
+}
+
+/// The tables that have had one name since a view, and the last removals of their rows.
+#[derive(Clone, Debug)]
+pub struct TableLineage {
+    /// Only the commits after this LSN count.
+    pub(super) since: Lsn,
+    pub(super) members: Vec<LineageMember>,
+    /// The last commit whose list is incomplete.
+    pub(super) unknown_lsn: Lsn,
+    pub(super) is_restored: bool,
+    /// Nothing is known of the commits up to this LSN.
+    pub(super) floor_lsn: Lsn,
+    pub(super) unlisted: UnlistedCommits,
+}
+
+/// Returns the inserts that match `query`, without the copies of another table's rows.
+async fn find_new_rows(source: &impl KeySource, query: KeyQuery<'_>) -> Result<Vec<KeyEntry>> {
+    let mut entries = source.find_entries(query).await?;
+    if entries.is_empty() {
+        return Ok(entries);
+    }
+    entries.sort_by_key(|(_, lsn)| *lsn);
+    let rowids = &entries.iter().map(|(range, _)| range.clone()).collect();
+    let mut inserts = RangeInclusiveMap::from_iter(entries);
+    let query = KeyQuery { event: KeyEvent::Rewritten, rowids, ..query };
+    for (rewritten, lsn) in source.find_entries(query).await? {
+        let copies = inserts.overlapping(&rewritten).filter(|(_, insert_lsn)| **insert_lsn == lsn);
+        for range in Vec::from_iter(copies.map(|(range, _)| intersect_ranges(range, &rewritten))) {
+            inserts.remove(range);
+        }
+    }
+    Ok(inserts.into_iter().collect())
+}
+
+impl TableLineage {
+    /// Returns whether `table` has had the name since the view.
+    pub fn has_table(&self, table: TableId) -> bool {
+        self.members.iter().any(|member| member.table == table)
+    }
+
+    /// Returns the fates of `rowids`.
+    pub async fn find_fates(&self, source: &impl KeySource, rowids: &RowidSet) -> Result<FateMap> {
+        let assign_to_all = |fate| rowids.iter_ranges().map(|range| (range, fate)).collect();
+        if self.since < self.floor_lsn {
+            return Ok(assign_to_all(RowFate::Replaced(self.floor_lsn)));
+        }
+        let rewrite_lsns = self.members.iter().map(|member| member.lsns.rewritten_table);
+        let rewrite_lsn = rewrite_lsns.fold(self.unknown_lsn, Lsn::max);
+        let has_unlisted_deletes = rewrite_lsn > self.since || self.is_restored;
+        let has_other_table = self.members.iter().any(|member| member.arrival_lsn.is_some());
+
+        let mut fates: FateMap =
+            if has_unlisted_deletes || has_other_table || self.unlisted.is_rewritten {
+                assign_to_all(RowFate::Rewritten)
+            } else {
+                let rewrites = self.find_removals(source, KeyEvent::Rewritten, rowids, usize::MAX);
+                rewrites.await?.into_iter().map(|(range, _)| (range, RowFate::Rewritten)).collect()
+            };
+        for (range, fate) in self.unlisted.fates.iter() {
+            fates.extend(rowids.intersect_range(range.clone()).map(|range| (range, *fate)));
+        }
+
+        let deletes = self.find_removals(source, KeyEvent::Deleted, rowids, usize::MAX).await?;
+        let mut deleted = self.unlisted.deleted.intersect_set(rowids);
+        let possibly_deleted = self.unlisted.possibly_deleted.intersect_set(rowids);
+        let mut inserts = Vec::new();
+        for (range, lsn) in deletes {
+            // A row that has this rowid now may be one that the rewrite inserted without listing it.
+            inserts.extend((lsn <= rewrite_lsn).then(|| (range.clone(), rewrite_lsn)));
+            deleted.insert_range(range);
+        }
+        for member in &self.members {
+            let create_query = |rowids, since| KeyQuery {
+                event: KeyEvent::Inserted,
+                table: member.table,
+                rowids,
+                since,
+                max_entry_count: usize::MAX,
+            };
+            if !possibly_deleted.is_empty() {
+                let query = create_query(&possibly_deleted, self.since);
+                for (range, lsn) in source.find_entries(query).await? {
+                    fates.insert(range, RowFate::PossiblyReplaced(lsn));
+                }
+            }
+            // After this LSN, an insert replaces a row even without a listed delete.
+            let unlisted_lsn = if has_unlisted_deletes { Some(0) } else { member.arrival_lsn };
+            if let Some(lsn) = unlisted_lsn {
+                let query = create_query(rowids, lsn.max(self.since));
+                inserts.extend(find_new_rows(source, query).await?);
+            }
+            if !deleted.is_empty() {
+                inserts.extend(source.find_entries(create_query(&deleted, self.since)).await?);
+            }
+        }
+        inserts.sort_by_key(|(_, lsn)| *lsn);
+        fates.extend(inserts.into_iter().map(|(range, lsn)| (range, RowFate::Replaced(lsn))));
+        Ok(fates)
+    }
+
+    /// Returns rowids that were deleted after the view: all, or at least `max_range_count` ranges.
+    pub async fn list_deleted_rowids(
+        &self,
+        source: &impl KeySource,
+        max_range_count: usize,
+    ) -> Result<RowidSet> {
+        let all_rowids = RowidSet::create_full();
+        let deletes = self.find_removals(source, KeyEvent::Deleted, &all_rowids, max_range_count);
+        let mut rowids = RowidSet::from_iter(deletes.await?.into_iter().map(|(range, _)| range));
+        rowids.extend(self.unlisted.fates.iter().map(|(range, _)| range.clone()));
+        Ok(rowids)
+    }
+
+    /// `event` is `Deleted` or `Rewritten`. Only a table that had it since the view is searched.
+    async fn find_removals(
+        &self,
+        source: &impl KeySource,
+        event: KeyEvent,
+        rowids: &RowidSet,
+        max_entry_count: usize,
+    ) -> Result<Vec<KeyEntry>> {
+        let (since, mut entries) = (self.since, Vec::new());
+        for &LineageMember { table, lsns, .. } in &self.members {
+            let last_lsn =
+                if event == KeyEvent::Deleted { lsns.deleted_rows } else { lsns.rewritten_rows };
+            if last_lsn > since {
+                let query = KeyQuery { event, table, rowids, since, max_entry_count };
+                entries.extend(source.find_entries(query).await?);
+            }
+        }
+        Ok(entries)
+    }
+}
