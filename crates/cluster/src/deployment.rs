@@ -256,6 +256,7 @@ impl Deployment {
         StoreConfig {
             data_dir: self.data_dir.join(&name),
             name,
+            zone: None,
             key_dir: self.key_dir.clone(),
             listen: machine.get_listen_address(Port::Store),
             metrics_listen: Some(machine.get_metrics_listen_address(Role::Store)),

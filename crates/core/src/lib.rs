@@ -18,6 +18,7 @@ pub mod upload_priority;
 pub mod version1;
 pub mod version2;
 pub mod wire;
+pub mod zones;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
 pub use decoded_size::{count_memory_bytes, count_message_bytes, limit_stored_page_sets};

@@ -88,6 +88,7 @@ fn main() {
     };
     let start_store = |index: usize| -> (StoreServer, Runtime) {
         let config = StoreConfig {
+            zone: None,
             name: stores[index].name.clone(),
             data_dir: directory.path().join(&stores[index].name),
             key_dir: key_dir.clone(),

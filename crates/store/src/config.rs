@@ -33,6 +33,8 @@ pub struct StoreAddress {
 pub struct StoreConfig {
     /// This store's entry in `stores`.
     pub name: String,
+    /// The zone of this store's machine. Set it for every store, or for none.
+    pub zone: Option<String>,
     /// Holds the objects. It may be lost: the other stores refill it.
     pub data_dir: PathBuf,
     /// Holds the peer certificate and roots.

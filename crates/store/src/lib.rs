@@ -1,8 +1,8 @@
 //! Object storage for nodes: `lazypage store` and its client, or S3, behind one trait.
 //!
-//! Objects are immutable. Each has three copies on distinct stores, and a put is acknowledged when
-//! two are durable. The stores keep their own membership, and do not depend on the nodes.
-//! docs/object-storage.md describes the behaviour and the formats.
+//! Objects are immutable. Each has three copies in distinct failure domains, and a put is
+//! acknowledged when two are durable. The stores keep their own membership, and do not depend on
+//! the nodes. docs/object-storage.md describes the behaviour and the formats.
 
 mod client;
 mod config;
@@ -13,6 +13,7 @@ mod monitoring;
 mod object_file;
 mod page_cache;
 mod protocol;
+mod ranking;
 mod s3;
 mod server;
 #[cfg(any(test, feature = "testing"))]

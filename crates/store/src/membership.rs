@@ -1,20 +1,15 @@
-//! Which stores exist, and which of them should hold an object. No I/O.
+//! Which stores exist, and in which zones. No I/O.
 //!
 //! Membership is a map of last-writer-wins entries, spread by gossip. No safety property depends on
-//! two processes having the same view: the order of the stores for a key depends only on their
-//! names, and readers search every member.
+//! two processes having the same view: readers search every member, and a copy counts for the zone
+//! that its store confirms in the reply.
 
 use std::collections::BTreeMap;
 
+use lazypage_core::zones::FailureDomain;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::StoreAddress;
-
-/// The copies of each object.
-pub(crate) const COPY_COUNT: usize = 3;
-/// The durable copies at which a put is acknowledged.
-pub(crate) const ACKNOWLEDGED_COPY_COUNT: usize = 2;
 
 /// The role of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,25 +32,60 @@ pub(crate) struct Member {
     pub address: String,
 }
 
+/// The zone of one store. Only that store changes it. Of two entries, the greater wins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ZoneEntry {
+    /// Incremented by each change of `zone`.
+    pub version: u64,
+    pub zone: Option<String>,
+    /// Whether, since that change, the store has found each of its objects outside `zone`.
+    pub is_verified: bool,
+}
+
+/// Both maps are by store name. They are separate, so that a store's announcement of its zone
+/// cannot undo an operator's concurrent change of its state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Membership(pub BTreeMap<String, Member>);
+pub(crate) struct Membership {
+    pub members: BTreeMap<String, Member>,
+    pub zones: BTreeMap<String, ZoneEntry>,
+}
+
+/// Returns whether `entries` has changed.
+fn merge_map<T: Ord>(entries: &mut BTreeMap<String, T>, other: BTreeMap<String, T>) -> bool {
+    let mut has_changed = false;
+    for (name, entry) in other {
+        if entries.get(&name).is_none_or(|current| *current < entry) {
+            entries.insert(name, entry);
+            has_changed = true;
+        }
+    }
+    has_changed
+}
 
 impl Membership {
+    pub fn from_members(members: impl IntoIterator<Item = (String, Member)>) -> Self {
+        Self { members: members.into_iter().collect(), zones: BTreeMap::new() }
+    }
+
     /// Returns whether anything has changed.
     pub fn merge_entries(&mut self, other: Membership) -> bool {
-        let mut has_changed = false;
-        for (name, member) in other.0 {
-            if self.0.get(&name).is_none_or(|current| *current < member) {
-                self.0.insert(name, member);
-                has_changed = true;
-            }
-        }
-        has_changed
+        merge_map(&mut self.members, other.members) | merge_map(&mut self.zones, other.zones)
+    }
+
+    pub fn get_zone(&self, name: &str) -> Option<&str> {
+        self.zones.get(name)?.zone.as_deref()
+    }
+
+    /// Returns a set of stores that includes `name`, and holds no acknowledged object alone. Until a
+    /// store has verified its zone, all copies of its older objects may be in that zone.
+    pub fn get_verified_domain<'a>(&'a self, name: &'a str) -> FailureDomain<&'a str, &'a str> {
+        let entry = self.zones.get(name).filter(|entry| entry.is_verified);
+        FailureDomain::new(entry.and_then(|entry| entry.zone.as_deref()), name)
     }
 
     /// Gives each member its address in `stores`. The others get none, until they announce theirs.
     pub fn replace_addresses(&mut self, stores: &[StoreAddress]) {
-        for (name, member) in &mut self.0 {
+        for (name, member) in &mut self.members {
             let store = stores.iter().find(|store| store.name == *name);
             member.replace_address(store.map(|store| store.address.clone()).unwrap_or_default());
         }
@@ -67,11 +97,4 @@ impl Member {
     pub fn replace_address(&mut self, address: String) {
         (self.version, self.address) = (self.version + 1, address);
     }
-}
-
-/// Sorts `stores` by their rendezvous hash for `key`. Adding or removing a store does not change
-/// the relative order of the others.
-pub(crate) fn rank_stores<T>(key: &str, stores: &mut [T], get_name: impl Fn(&T) -> &str) {
-    let seed = xxh3_64(key.as_bytes());
-    stores.sort_by_cached_key(|store| xxh3_64_with_seed(get_name(store).as_bytes(), seed));
 }

@@ -22,6 +22,9 @@ pub const MAX_OBJECT_BYTES: usize = 250 << 20;
 pub const MAX_KEY_BYTES: usize = 1024;
 /// The most objects in one page of a listing, or in one check or delete request.
 pub(crate) const MAX_BATCH_LENGTH: usize = 1000;
+/// An empty store lists the others' objects no sooner than this after its start. So it sees each
+/// put that its previous disk has confirmed, if that put took less time.
+pub(crate) const REFILL_DELAY: Duration = Duration::from_secs(1);
 
 /// Describes one stored copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +68,9 @@ pub(crate) enum Request {
     List { prefix: String, after: String },
     /// Reply: `Deleted`.
     Delete { keys: Vec<String> },
-    /// Opens each copy, and with `verify_content` reads it in full. Reply: `CopyStates`.
-    Check { objects: Vec<ObjectInfo>, verify_content: bool },
+    /// Opens each copy, and with `verify_content` reads it in full. It fails unless the store is
+    /// in `expected_zone`. Reply: `CopyStates`.
+    Check { objects: Vec<ObjectInfo>, verify_content: bool, expected_zone: Option<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,7 +82,10 @@ pub(crate) enum Reply {
         directory: Option<DirectoryId>,
         directory_fingerprint: u64,
     },
-    Stored,
+    /// The copy is durable, in `zone`.
+    Stored {
+        zone: Option<String>,
+    },
     /// The key already has other content.
     Conflict,
     /// The payload is the requested range.
@@ -136,6 +143,9 @@ pub struct StoreStatus {
     pub repair_epoch: u64,
     /// Why it cannot store objects, for example on a full disk.
     pub write_fault: Option<String>,
+    /// Those of the unconfirmed objects that the round found in no other zone, or, if the store has
+    /// no zone, on no other store.
+    pub unprotected_object_count: Option<u64>,
 }
 
 pub(crate) fn encode_message<'a>(

@@ -17,8 +17,11 @@ use tokio::sync::watch;
 
 use crate::identity::SetIdentity;
 use crate::local_files::LocalFiles;
-use crate::membership::{Member, Membership, rank_stores};
-use crate::protocol::{DirectoryId, ObjectInfo, Reply, Request, decode_message, encode_message};
+use crate::membership::{Member, Membership};
+use crate::protocol::{
+    CopyState, DirectoryId, ObjectInfo, Reply, Request, decode_message, encode_message,
+};
+use crate::ranking::RankedStore;
 use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus, StoreTuning};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,10 +45,11 @@ pub(crate) enum Lane {
     PacedUpload,
 }
 
-/// One store, by name. The handle outlives changes of its state.
+/// One store, by name. The handle outlives changes of its state, but not of its address or zone.
 pub(crate) struct StoreHandle {
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
     peers: PeerClient,
     set_identity: Arc<SetIdentity>,
     health: Mutex<Health>,
@@ -96,11 +100,21 @@ struct View {
 
 impl View {
     fn record_direct_addresses(&mut self, reported: &Membership) {
-        for (name, member) in &reported.0 {
+        for (name, member) in &reported.members {
             if self.configured_addresses.get(name) == Some(&member.address) {
                 self.directly_configured_names.insert(name.clone());
             }
         }
+    }
+}
+
+impl RankedStore for Arc<StoreHandle> {
+    fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    fn get_zone(&self) -> Option<&str> {
+        self.zone.as_deref()
     }
 }
 
@@ -146,6 +160,19 @@ impl StoreHandle {
         let request = Request::List { prefix: prefix.to_owned(), after: after.to_owned() };
         match self.send_request(Lane::Download, self.encode_request(&request)).await? {
             (Reply::Listing(page), _) => Ok(page),
+            _ => Err(self.build_reply_error()),
+        }
+    }
+
+    /// Returns the state of its copy of each of `objects`. Fails if the store is not in `self.zone`.
+    pub async fn check_copies(
+        &self,
+        objects: Vec<ObjectInfo>,
+        verify_content: bool,
+    ) -> Result<Vec<CopyState>> {
+        let request = Request::Check { objects, verify_content, expected_zone: self.zone.clone() };
+        match self.send_request(Lane::Download, self.encode_request(&request)).await? {
+            (Reply::CopyStates(states), _) => Ok(states),
             _ => Err(self.build_reply_error()),
         }
     }
@@ -263,7 +290,7 @@ impl Topology {
             (store.name.clone(), member)
         };
         let unknown_stores = stores.iter().filter(|store| self.get_state(&store.name).is_none());
-        self.merge_membership(Membership(unknown_stores.map(build_entry).collect()));
+        self.merge_membership(Membership::from_members(unknown_stores.map(build_entry)));
     }
 
     pub fn encode_request<'a>(
@@ -288,7 +315,7 @@ impl Topology {
     }
 
     pub fn get_state(&self, name: &str) -> Option<StoreState> {
-        self.view.read().membership.0.get(name).map(|member| member.state)
+        self.view.read().membership.members.get(name).map(|member| member.state)
     }
 
     pub fn merge_membership(self: &Arc<Self>, membership: Membership) {
@@ -301,7 +328,7 @@ impl Topology {
     /// Drops the configured address of the unreachable store `name`, if it has moved from there.
     fn follow_moved_store(self: &Arc<Self>, name: &str) {
         let view = &mut *self.view.write();
-        let Some(member) = view.membership.0.get(name) else { return };
+        let Some(member) = view.membership.members.get(name) else { return };
         let is_announced = member.version > 0 && !member.address.is_empty();
         if is_announced
             && view.configured_addresses.get(name) != Some(&member.address)
@@ -313,7 +340,7 @@ impl Topology {
     }
 
     fn update_handles(self: &Arc<Self>, view: &mut View) {
-        for (name, member) in &view.membership.0 {
+        for (name, member) in &view.membership.members {
             let address = view.configured_addresses.get(name).unwrap_or(&member.address);
             let is_removed = member.state == StoreState::Removed;
             if let Some(handle) = view.handles.get(name)
@@ -322,11 +349,14 @@ impl Topology {
                 self.peers.remove_peer(&handle.address);
                 view.handles.remove(name);
             }
-            if !is_removed && !view.handles.contains_key(name) {
+            let zone = view.membership.get_zone(name);
+            if !is_removed && view.handles.get(name).is_none_or(|handle| handle.get_zone() != zone)
+            {
                 let (name, address, peers) = (name.clone(), address.clone(), self.peers.clone());
                 let handle = Arc::new(StoreHandle {
                     name,
                     address,
+                    zone: zone.map(str::to_owned),
                     peers,
                     set_identity: self.set_identity.clone(),
                     health: Mutex::default(),
@@ -343,7 +373,7 @@ impl Topology {
     /// Returns the stores that are not removed, by name.
     pub fn list_stores(&self) -> Vec<Placement> {
         let view = self.view.read();
-        let members = view.membership.0.iter();
+        let members = view.membership.members.iter();
         members
             .filter_map(|(name, member)| Some((view.handles.get(name)?.clone(), member.state)))
             .collect()
@@ -354,11 +384,14 @@ impl Topology {
         self.view.read().handles.values().filter_map(|store| store.get_local_files()).collect()
     }
 
-    /// Returns the stores that are not removed, in their order for `key`.
-    pub fn rank_stores(&self, key: &str) -> Vec<Placement> {
-        let mut stores = self.list_stores();
-        rank_stores(key, &mut stores, |store| &store.0.name);
-        stores
+    pub fn list_active_stores(&self) -> Vec<Arc<StoreHandle>> {
+        let stores = self.list_stores().into_iter();
+        stores.filter(|(_, state)| *state == StoreState::Active).map(|(store, _)| store).collect()
+    }
+
+    /// Returns the store `name`, unless it is unknown or removed.
+    pub fn find_store(&self, name: &str) -> Option<Arc<StoreHandle>> {
+        self.view.read().handles.get(name).cloned()
     }
 
     /// Whether `store` has been unreachable for so long that its copies are rebuilt elsewhere.
@@ -368,15 +401,18 @@ impl Topology {
     }
 
     /// Returns the stores that must all deny an object for it not to exist. An acknowledged object
-    /// has two copies, so one dead store is left out.
+    /// is in two failure domains, so the dead stores of one are left out.
     pub fn list_required_stores(&self) -> Vec<Arc<StoreHandle>> {
-        let mut stores: Vec<_> = self.list_stores().into_iter().map(|store| store.0).collect();
-        if let Some(index) =
-            stores.iter().position(|store| self.is_dead(store)).filter(|_| stores.len() > 1)
-        {
-            stores.remove(index);
+        let stores = self.list_stores().into_iter().map(|(store, _)| store);
+        let (mut dead_stores, live_stores): (Vec<_>, Vec<_>) =
+            stores.partition(|store| self.is_dead(store));
+        if let Some(first) = dead_stores.first().filter(|_| !live_stores.is_empty()).cloned() {
+            let membership = &self.view.read().membership;
+            let omitted_domain = membership.get_verified_domain(&first.name);
+            dead_stores
+                .retain(|store| membership.get_verified_domain(&store.name) != omitted_domain);
         }
-        stores
+        [live_stores, dead_stores].concat()
     }
 
     /// Makes sure that the view is more than the configuration, which may list only some stores.

@@ -8,12 +8,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use itertools::Itertools;
+use lazypage_core::zones::MIN_ZONE_COUNT;
 use lazypage_core::{Result, bail};
 use lazypage_transport::keys::PeerIdentity;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::membership::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, Member, Membership};
+use crate::membership::{Member, Membership};
+use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, count_domains};
 use crate::topology::Topology;
 use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus};
 
@@ -34,24 +37,24 @@ pub struct StoreReport {
     pub name: String,
     /// The address at which this client contacts it.
     pub address: String,
+    /// The zone that it last announced.
+    pub zone: Option<String>,
+    /// Whether it has found each of its objects outside `zone`, since it joined that zone.
+    pub is_zone_verified: bool,
     /// Its role in the membership.
     pub state: StoreState,
     /// `None` if it did not answer.
     pub status: Option<StoreStatus>,
 }
 
-/// No store can count an object whose copies are all on silent stores.
-fn check_silent_stores(reports: &[StoreReport]) -> Result<()> {
-    let names: Vec<_> =
-        reports.iter().filter(|it| it.status.is_none()).map(|it| &it.name).collect();
-    if names.len() >= COPY_COUNT {
-        bail!(
-            Unavailable,
-            "the stores {names:?} do not answer, and may hold all copies of an object; start \
-             them, on an empty directory if their disks are lost"
-        );
-    }
-    Ok(())
+/// Counts the failure domains of the active stores that satisfy `predicate`.
+fn count_active_domains(
+    reports: &[StoreReport],
+    predicate: impl Fn(&StoreReport) -> bool,
+) -> usize {
+    let active =
+        reports.iter().filter(|report| report.state == StoreState::Active && predicate(report));
+    count_domains(&Vec::from_iter(active.map(|report| (&*report.name, report.zone.as_deref()))))
 }
 
 impl StoreClient {
@@ -106,20 +109,27 @@ impl StoreClient {
         self.topology.refresh_membership().await?;
         // Each store first learns the recorded states, so that its status refers to them.
         let mut changes = self.topology.get_membership();
-        changes.0.retain(|_, member| member.version > 0);
+        changes.members.retain(|_, member| member.version > 0);
         let changes = &changes;
         let reports = self.topology.list_stores().into_iter().map(async |(store, state)| {
             let status = self.topology.exchange_gossip(&store, changes.clone()).await.ok();
-            StoreReport { name: store.name.clone(), address: store.address.clone(), state, status }
+            (store, state, status)
         });
-        Ok(join_all(reports).await)
+        let (reports, membership) = (join_all(reports).await, self.topology.get_membership());
+        let reports = reports.into_iter().map(|(store, state, status)| {
+            let entry = membership.zones.get(&store.name).cloned().unwrap_or_default();
+            let (name, address) = (store.name.clone(), store.address.clone());
+            let (zone, is_zone_verified) = (entry.zone, entry.is_verified);
+            StoreReport { name, address, zone, is_zone_verified, state, status }
+        });
+        Ok(reports.collect())
     }
 
     /// Returns what the drain of the store `name` waits for, or `None` if it is complete.
     /// If concurrent drains have left too few active stores, it activates the store again, and fails.
     pub async fn check_drain(&self, name: &str) -> Result<Option<String>> {
         let reports = self.list_stores().await?;
-        let active_count = reports.iter().filter(|it| it.state == StoreState::Active).count();
+        let active_count = count_active_domains(&reports, |_| true);
         if self.topology.get_state(name) == Some(StoreState::Active) {
             bail!(InvalidArgument, "store {name:?} has been activated during its drain");
         }
@@ -133,6 +143,22 @@ impl StoreClient {
         Ok(self.describe_incomplete_drain(&reports, name))
     }
 
+    /// No store can count an object whose copies are all on silent stores.
+    fn check_silent_stores(&self, reports: &[StoreReport]) -> Result<()> {
+        let silent = reports.iter().filter(|report| report.status.is_none());
+        let names = Vec::from_iter(silent.map(|report| &report.name));
+        let membership = self.topology.get_membership();
+        let domains = names.iter().map(|name| membership.get_verified_domain(name)).unique();
+        if domains.count() >= COPY_COUNT {
+            bail!(
+                Unavailable,
+                "the stores {names:?} do not answer, and may hold all copies of an object; start \
+                 them, on an empty directory if their disks are lost"
+            );
+        }
+        Ok(())
+    }
+
     /// The store `name` may be silent or have lost its copies, so its own count is not enough.
     /// Every other store must have found all its objects on their placements, since the drain began.
     fn describe_incomplete_drain(&self, reports: &[StoreReport], name: &str) -> Option<String> {
@@ -140,7 +166,7 @@ impl StoreClient {
             StoreState::Draining => {}
             _ => return Some(format!("{name} is not draining")),
         }
-        if let Err(error) = check_silent_stores(reports) {
+        if let Err(error) = self.check_silent_stores(reports) {
             return Some(error.message);
         }
         let stores = self.topology.list_stores();
@@ -160,23 +186,31 @@ impl StoreClient {
 
     /// Drains, removes or reactivates the store `name`. A store joins by starting.
     ///
-    /// Removal is refused until the store is drained, and no change may leave
-    /// fewer than two active stores.
+    /// Removal is refused until the store is drained. No change may leave fewer than two active
+    /// stores, and no drain fewer than three zones.
     pub async fn set_store_state(&self, name: &str, state: StoreState) -> Result<()> {
         let reports = self.list_stores().await?;
-        let Some(member) = self.topology.get_membership().0.remove(name) else {
+        let Some(member) = self.topology.get_membership().members.remove(name) else {
             bail!(InvalidArgument, "no store has the name {name:?}");
         };
         if state == StoreState::Draining {
-            check_silent_stores(&reports)?;
+            self.check_silent_stores(&reports)?;
+        }
+        let other_zone_count = count_active_domains(&reports, |report| report.name != name);
+        if state != StoreState::Active
+            && other_zone_count < count_active_domains(&reports, |_| true).min(MIN_ZONE_COUNT)
+            && let Some(zone) = self.topology.get_membership().get_zone(name)
+        {
+            bail!(
+                InvalidArgument,
+                "without {name}, fewer than {MIN_ZONE_COUNT} zones would have an active store; first \
+                 add a store in zone {zone:?} or in a new zone"
+            );
         }
         // A store that falls silent during a drain only delays it.
-        let is_other_active = |report: &&StoreReport| {
-            report.name != name
-                && report.state == StoreState::Active
-                && (report.status.is_some() || member.state != StoreState::Active)
-        };
-        let remaining_count = reports.iter().filter(is_other_active).count();
+        let remaining_count = count_active_domains(&reports, |report| {
+            report.name != name && (report.status.is_some() || member.state != StoreState::Active)
+        });
         if state != StoreState::Active && remaining_count < ACKNOWLEDGED_COPY_COUNT {
             bail!(
                 InvalidArgument,
@@ -190,7 +224,7 @@ impl StoreClient {
         }
 
         let member = Member { version: member.version + 1, state, ..member };
-        let change = Membership([(name.to_owned(), member)].into());
+        let change = Membership::from_members([(name.to_owned(), member)]);
         let stores = self.topology.list_stores();
         let updates =
             stores.iter().map(|store| self.topology.exchange_gossip(&store.0, change.clone()));

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use lazypage_core::Result;
 
 use super::StoreClient;
-use crate::membership::COPY_COUNT;
 use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request};
+use crate::ranking::{rank_stores, select_placements};
 use crate::topology::{Lane, StoreHandle};
 
 /// A read goes to one more store after this delay plus its length at `HEDGE_BYTES_PER_SECOND`.
@@ -63,13 +63,18 @@ impl StoreClient {
             .topology
             .encode_request(&Request::Get { key: key.to_owned(), range: range.clone() }, []);
 
-        let mut stores = self.topology.rank_stores(key);
-        // A copy on this machine costs no network traffic.
-        let placement_count = COPY_COUNT.min(stores.len());
-        stores[..placement_count].sort_by_cached_key(|store| !store.0.is_local());
-        stores.sort_by_cached_key(|store| (!store.0.is_reachable(), store.0.is_slow()));
+        let members =
+            Vec::from_iter(self.topology.list_stores().into_iter().map(|(store, _)| store));
+        let (placements, mut stores) =
+            (select_placements(key, &members), rank_stores(key, &members));
+        stores.sort_by_cached_key(|store| {
+            let is_placement = placements.iter().any(|placement| Arc::ptr_eq(placement, store));
+            // A copy on this machine costs no network traffic.
+            let is_local_copy = is_placement && store.is_local();
+            (!store.is_reachable(), store.is_slow(), !is_placement, !is_local_copy)
+        });
         let mut required_stores = self.topology.list_required_stores();
-        let mut stores = stores.into_iter().map(|store| store.0);
+        let mut stores = stores.into_iter().cloned();
         let mut reads = FuturesUnordered::new();
         let (mut last_error, mut hedged_stores) = (None, Vec::new());
         loop {

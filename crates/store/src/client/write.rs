@@ -1,22 +1,25 @@
-//! Puts and deletes: sent to three stores, and complete when two have confirmed.
+//! Puts and deletes: a put is sent to three failure domains, and complete when two have confirmed.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lazypage_core::limits::check_limit;
+use lazypage_core::zones::FailureDomain;
 use lazypage_core::{Result, UploadPriority, bail, error};
 use object_store::PutPayload;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::StoreClient;
-use crate::membership::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT};
-use crate::protocol::{ObjectInfo, Reply, Request};
+use crate::protocol::{CopyState, ObjectInfo, REFILL_DELAY, Reply, Request};
+use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, RankedStore, rank_stores};
 use crate::topology::{Lane, StoreHandle, Topology};
-use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreState};
+use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES};
 
 /// A put that is not complete after this long goes to one more store.
 const PUT_HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -26,6 +29,57 @@ pub(super) const MAX_PACED_PUT_COUNT: usize = 2;
 const PACED_PUT_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a delete waits for stores beyond the two that it needs.
 const DELETE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
+/// A put is sent again if a store does not confirm its copy within this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PUT_ATTEMPT_COUNT: usize = 3;
+
+/// The stores of one attempt of a put.
+#[derive(Default)]
+struct PutProgress {
+    /// The active stores that have not been sent the put. The reachable ones are first.
+    candidates: Vec<Arc<StoreHandle>>,
+    pending_stores: Vec<Arc<StoreHandle>>,
+    /// One store of each failure domain with a durable copy, and the zone in its reply.
+    holders: Vec<(Arc<StoreHandle>, Option<String>)>,
+}
+
+impl PutProgress {
+    fn has_copy_in(&self, domain: FailureDomain<&str, &str>) -> bool {
+        let mut holders = self.holders.iter();
+        holders.any(|(store, zone)| FailureDomain::new(zone.as_deref(), store.get_name()) == domain)
+    }
+
+    fn record_copy(&mut self, store: Arc<StoreHandle>, zone: Option<String>) {
+        if !self.has_copy_in(FailureDomain::new(zone.as_deref(), &store.name)) {
+            self.holders.push((store, zone));
+        }
+    }
+
+    /// Returns the index of the first candidate in a failure domain without a copy or a pending put.
+    /// If there is none, a hedge may go to a domain with a pending put.
+    fn find_candidate(&self, is_hedge: bool) -> Option<usize> {
+        let lacks_copy = |store: &Arc<StoreHandle>| !self.has_copy_in(store.get_domain());
+        let is_unused = |store: &Arc<StoreHandle>| {
+            lacks_copy(store)
+                && self.pending_stores.iter().all(|other| other.get_domain() != store.get_domain())
+        };
+        let find_hedge = || self.candidates.iter().position(lacks_copy).filter(|_| is_hedge);
+        self.candidates.iter().position(is_unused).or_else(find_hedge)
+    }
+
+    /// Returns whether too few copies are stored or pending. An unreachable store is sent only one
+    /// of the first `required_count`.
+    fn needs_candidate(&self, index: usize, required_count: usize) -> bool {
+        let limit = if self.candidates[index].is_reachable() { COPY_COUNT } else { required_count };
+        self.holders.len() + self.pending_stores.len() < limit
+    }
+
+    fn take_candidate(&mut self, index: usize) -> Arc<StoreHandle> {
+        let store = self.candidates.remove(index);
+        self.pending_stores.push(store.clone());
+        store
+    }
+}
 
 impl StoreClient {
     /// Returns `None` if `key` already has other content.
@@ -45,42 +99,81 @@ impl StoreClient {
                 .await
                 .map_err(|cause| error!(Internal, "cannot encode a put: {cause}"))?;
 
-        let mut stores = self.topology.rank_stores(key);
-        // Draining stores count, because concurrent drains can leave only one store active.
-        let required_count = ACKNOWLEDGED_COPY_COUNT.min(stores.len()).max(1);
-        stores.retain(|store| store.1 == StoreState::Active);
-        stores.sort_by_cached_key(|store| !store.0.is_reachable());
-        let reachable_count = stores.iter().filter(|store| store.0.is_reachable()).count();
-        let mut stores = stores.into_iter();
-        // Each copy is a task, so that the third completes after the acknowledgement.
-        let mut start_copy = || {
-            let ((store, _), request) = (stores.next()?, request.clone());
-            Some(tokio::spawn(async move { store.send_request(lane, request).await }))
-        };
-        let initial_count = reachable_count.clamp(required_count, COPY_COUNT);
-        let mut copies: FuturesUnordered<_> =
-            (0..initial_count).filter_map(|_| start_copy()).collect();
-        let (mut stored_count, mut conflict_count) = (0, 0);
-        let mut last_failure = "no store is active".to_owned();
-        while stored_count < required_count {
-            match tokio::time::timeout(PUT_HEDGE_DELAY, copies.next()).await {
-                Ok(Some(Ok(Ok((Reply::Stored, _))))) => stored_count += 1,
-                // Further stores lack the key, and would accept a second content for it.
-                Ok(Some(Ok(Ok((Reply::Conflict, _))))) => conflict_count += 1,
-                Ok(None) if conflict_count > 0 => return Ok(None),
-                Ok(None) => bail!(
-                    Unavailable,
-                    "{stored_count} of {required_count} copies of {key} are stored: {last_failure}"
-                ),
-                outcome => {
-                    if let Ok(Some(Ok(Err(error)))) = outcome {
-                        last_failure = error.message;
-                    }
-                    copies.extend((conflict_count == 0).then(&mut start_copy).flatten());
-                }
+        for _ in 0..MAX_PUT_ATTEMPT_COUNT {
+            let start_time = Instant::now();
+            let Some(holders) = self.send_copies(key, lane, &request).await? else {
+                return Ok(None);
+            };
+            // During a longer put, the first holder's disk may have been replaced, and refilled
+            // before the second copy existed.
+            let confirmations = holders.iter().map(|store| confirm_copy(store, &info));
+            if start_time.elapsed() < REFILL_DELAY
+                || !join_all(confirmations).await.contains(&false)
+            {
+                return Ok(Some(info));
             }
         }
-        Ok(Some(info))
+        bail!(Unavailable, "the stores have not confirmed their copies of {key}")
+    }
+
+    /// Sends the put `request` until two failure domains have a copy, and returns a store of each.
+    /// Returns `None` if `key` already has other content.
+    async fn send_copies(
+        &self,
+        key: &str,
+        lane: Lane,
+        request: &Bytes,
+    ) -> Result<Option<Vec<Arc<StoreHandle>>>> {
+        // Draining stores count, because concurrent drains can leave only one store active.
+        let required_count = self.topology.list_stores().len().clamp(1, ACKNOWLEDGED_COPY_COUNT);
+        let mut progress = PutProgress::default();
+        let active_stores = self.topology.list_active_stores();
+        progress.candidates.extend(rank_stores(key, &active_stores).into_iter().cloned());
+        progress.candidates.sort_by_cached_key(|store| !store.is_reachable());
+        // Each copy is a task, so that the third completes after the acknowledgement.
+        let start_copy = |store: Arc<StoreHandle>| {
+            let request = request.clone();
+            tokio::spawn(async move { (store.send_request(lane, request).await, store) })
+        };
+        let mut copies = FuturesUnordered::new();
+        while let Some(index) = progress.find_candidate(false)
+            && progress.needs_candidate(index, required_count)
+        {
+            copies.push(start_copy(progress.take_candidate(index)));
+        }
+        let mut has_conflict = false;
+        let mut last_failure = "no further zone or store is active".to_owned();
+        while progress.holders.len() < required_count {
+            let finished = timeout(PUT_HEDGE_DELAY, copies.next()).await;
+            let is_hedge = finished.is_err();
+            match finished {
+                Ok(Some(Ok((result, store)))) => {
+                    progress.pending_stores.retain(|pending| !Arc::ptr_eq(pending, &store));
+                    match result {
+                        Ok((Reply::Stored { zone }, _)) => progress.record_copy(store, zone),
+                        Ok((Reply::Conflict, _)) => has_conflict = true,
+                        Ok(_) => last_failure = store.build_reply_error().message,
+                        Err(error) => last_failure = error.message,
+                    }
+                }
+                Ok(None) if has_conflict => return Ok(None),
+                Ok(None) => bail!(
+                    Unavailable,
+                    "{} of {required_count} copies of {key} are stored: {last_failure}",
+                    progress.holders.len()
+                ),
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+            // After a conflict, further stores lack the key, and would accept a second content for it.
+            if !has_conflict
+                && progress.holders.len() < required_count
+                && let Some(index) = progress.find_candidate(is_hedge)
+                && (is_hedge || progress.needs_candidate(index, required_count))
+            {
+                copies.push(start_copy(progress.take_candidate(index)));
+            }
+        }
+        Ok(Some(progress.holders.into_iter().map(|(store, _)| store).collect()))
     }
 
     /// Sends `keys` to every reachable store. A store that misses the delete learns of it from the
@@ -118,9 +211,15 @@ impl StoreClient {
                 pending_names.retain(|pending_name| *pending_name != name);
             }
         };
-        let _ = tokio::time::timeout(DELETE_STRAGGLER_TIMEOUT, wait_for_stragglers).await;
+        let _ = timeout(DELETE_STRAGGLER_TIMEOUT, wait_for_stragglers).await;
         Ok(())
     }
+}
+
+/// Returns whether `store` answers in time, and has not lost its copy of `info`.
+async fn confirm_copy(store: &StoreHandle, info: &ObjectInfo) -> bool {
+    let states = timeout(CONFIRMATION_TIMEOUT, store.check_copies(vec![info.clone()], false)).await;
+    matches!(states, Ok(Ok(states)) if states != [CopyState::Missing])
 }
 
 /// Returns the lane of a put, and the permit to hold until it completes.
@@ -129,8 +228,7 @@ async fn select_lane(
     priority: UploadPriority,
 ) -> (Lane, Option<SemaphorePermit<'_>>) {
     if priority == UploadPriority::Low
-        && let Ok(Ok(permit)) =
-            tokio::time::timeout(PACED_PUT_QUEUE_TIMEOUT, permits.acquire()).await
+        && let Ok(Ok(permit)) = timeout(PACED_PUT_QUEUE_TIMEOUT, permits.acquire()).await
     {
         return (Lane::PacedUpload, Some(permit));
     }

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -34,6 +35,9 @@ use crate::{
 
 const MEMBERSHIP_FILE: &str = "membership";
 const CONFIGURED_STORES_FILE: &str = "configured-stores";
+const ZONES_FILE: &str = "zones";
+/// An empty file that exists from a start on an empty disk until the store is first ready.
+const REFILLING_FILE: &str = "refilling";
 const SET_ID_FILE: &str = "set-id";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
@@ -48,6 +52,7 @@ pub(super) struct Disk {
     pub directory_id: Option<DirectoryId>,
     pub directory_fingerprint: u64,
     index: Mutex<Index>,
+    is_refilling: AtomicBool,
     /// Serialize the changes to one key's file and index entry.
     key_locks: Vec<Mutex<()>>,
     _process_lock: File,
@@ -111,6 +116,7 @@ impl Disk {
             directory_id: DirectoryId::read_from(data_directory),
             directory_fingerprint: read_directory_fingerprint(&objects_directory)?,
             index: Mutex::default(),
+            is_refilling: AtomicBool::new(false),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::default()).collect(),
             _process_lock: process_lock,
         };
@@ -134,7 +140,29 @@ impl Disk {
             }
         }
         disk.index.lock().status.repair_epoch = rand::random::<u32>().into();
+        disk.detect_refill();
         Ok(disk)
+    }
+
+    fn detect_refill(&self) {
+        let path = self.data_directory.join(REFILLING_FILE);
+        let is_empty = self.index.lock().entries.is_empty()
+            || !self.data_directory.join(MEMBERSHIP_FILE).exists();
+        // A disk that refuses this file also refuses objects, and so is empty at the next start.
+        if is_empty && let Err(error) = replace_file(&path, &[]) {
+            tracing::warn!(%error, "cannot record the start of the refill");
+        }
+        self.is_refilling.store(is_empty || path.exists(), Relaxed);
+    }
+
+    /// Whether the store has not been ready since it started on an empty disk. It never blocks.
+    pub fn is_refilling(&self) -> bool {
+        self.is_refilling.load(Relaxed)
+    }
+
+    pub fn finish_refill(&self) -> Result<()> {
+        self.is_refilling.store(false, Relaxed);
+        Ok(fs::remove_file(self.data_directory.join(REFILLING_FILE))?)
     }
 
     fn get_path(&self, key: &str) -> PathBuf {
@@ -366,8 +394,10 @@ impl Disk {
         own_entry: &StoreAddress,
         configured_stores: &[StoreAddress],
     ) -> Result<Membership> {
-        let mut membership: Membership =
-            self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default();
+        let mut membership = Membership {
+            members: self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default(),
+            zones: self.read_optional_file(ZONES_FILE)?.unwrap_or_default(),
+        };
         let mut addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
         // The store's own address is saved first.
         addresses.sort_by_key(|address| *address != own_entry.address);
@@ -376,7 +406,8 @@ impl Disk {
             Some(previous) => previous.contains(address),
             // An earlier release kept only the membership.
             None => {
-                membership.0.is_empty() || membership.0.values().any(|it| it.address == *address)
+                membership.members.is_empty()
+                    || membership.members.values().any(|it| it.address == *address)
             }
         };
         if !is_previous(&own_entry.address)
@@ -384,7 +415,7 @@ impl Disk {
         {
             if !addresses.iter().any(is_previous) {
                 membership.replace_addresses(configured_stores);
-            } else if let Some(member) = membership.0.get_mut(&own_entry.name) {
+            } else if let Some(member) = membership.members.get_mut(&own_entry.name) {
                 member.replace_address(own_entry.address.clone());
             }
             self.write_membership(&membership)?;
@@ -400,7 +431,11 @@ impl Disk {
     }
 
     pub fn write_membership(&self, membership: &Membership) -> Result<()> {
-        replace_file(&self.data_directory.join(MEMBERSHIP_FILE), &[&encode_header(membership)])
+        let Membership { members, zones } = membership;
+        if !zones.is_empty() {
+            replace_file(&self.data_directory.join(ZONES_FILE), &[&encode_header(zones)])?;
+        }
+        replace_file(&self.data_directory.join(MEMBERSHIP_FILE), &[&encode_header(members)])
     }
 }
 

@@ -7,6 +7,7 @@ mod refill;
 mod repair;
 mod reserve;
 mod tombstones;
+mod zone;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use lazypage_core::limits::check_limit;
+use lazypage_core::zones::check_zone_name;
 use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
 use lazypage_transport::peer::{PeerServer, Responder, Service};
@@ -25,6 +27,7 @@ use tokio::task::JoinSet;
 
 use self::disk::Disk;
 use self::refill::RefillState;
+use self::repair::RoundCounts;
 use crate::membership::Membership;
 use crate::protocol::{
     MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, decode_message, encode_message,
@@ -59,6 +62,7 @@ pub struct StoreServer {
 struct Store {
     name: String,
     address: String,
+    zone: Option<String>,
     /// A process corrects its address once, so that two with one name do not alternate forever.
     address_correction: std::sync::Once,
     tuning: StoreTuning,
@@ -69,8 +73,8 @@ struct Store {
     put_byte_permits: Semaphore,
     saved_membership: Mutex<Membership>,
     saved_set_id: Mutex<Option<StoreSetId>>,
-    /// The topology's changes since the last repair round began, and its count of unconfirmed objects.
-    last_round: Mutex<Option<(watch::Receiver<()>, u64)>>,
+    /// The topology's changes since the last repair round began, and its result.
+    last_round: Mutex<Option<(watch::Receiver<()>, RoundCounts)>>,
     /// The put ids, each with a store that has verified its copy during this store's drain.
     verified_copies: Mutex<HashSet<(u128, String)>>,
     /// By the name of the other store.
@@ -83,6 +87,7 @@ impl StoreServer {
         let Some(own_entry) = config.stores.iter().find(|store| store.name == config.name) else {
             bail!(InvalidArgument, "`stores` has no entry for this store, {:?}", config.name);
         };
+        check_zone_name(&config.name, config.zone.as_deref())?;
         let identity = PeerIdentity::load(&config.key_dir)?;
         let data_dir = config.data_dir.clone();
         let disk = run_blocking(move || Disk::open(&data_dir)).await.map_err(|error| Error {
@@ -101,6 +106,7 @@ impl StoreServer {
         let store = Arc::new(Store {
             name: config.name,
             address: own_entry.address.clone(),
+            zone: config.zone,
             address_correction: std::sync::Once::new(),
             tuning: config.tuning,
             disk,
@@ -114,6 +120,7 @@ impl StoreServer {
             verified_copies: Mutex::default(),
             refill_states: Mutex::default(),
         });
+        store.announce_zone();
 
         let peer_server = PeerServer::bind(config.listen, &identity).await?;
         let handler_store = store.clone();
@@ -142,6 +149,11 @@ impl StoreServer {
     /// The bound address, with the actual port.
     pub fn get_local_address(&self) -> SocketAddr {
         self.peer_server.get_local_address()
+    }
+
+    /// Returns why `/health/ready` fails, if it does.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        self.store.check_readiness()
     }
 
     /// Stops serving, and returns when the data directory is unlocked.
@@ -239,7 +251,7 @@ impl Store {
                 self.check_active()?;
                 metrics::counter!("lazypage_store_written_bytes_total")
                     .increment(payload.len() as u64);
-                if is_stored { Reply::Stored } else { Reply::Conflict }
+                if is_stored { Reply::Stored { zone: self.zone.clone() } } else { Reply::Conflict }
             }
             Request::Get { key, range } => match self.disk.read_object(&key, &range)? {
                 Some(found) => return Ok(build_content_reply(found)),
@@ -253,7 +265,10 @@ impl Store {
                 keys.iter().try_for_each(|key| self.disk.delete_object(key, None))?;
                 Reply::Deleted
             }
-            Request::Check { objects, verify_content } => {
+            Request::Check { objects, verify_content, expected_zone } => {
+                if expected_zone != self.zone {
+                    bail!(Unavailable, "its zone is {:?}, not {expected_zone:?}", self.zone);
+                }
                 check_limit("the object count of a check", objects.len(), MAX_BATCH_LENGTH)?;
                 if verify_content {
                     self.check_active()?;
@@ -282,8 +297,8 @@ impl Store {
         }
     }
 
-    /// Returns the count of the last repair round, unless the topology has changed since it began.
-    fn count_unconfirmed_objects(&self) -> Option<u64> {
+    /// Returns the result of the last repair round, unless the topology has changed since it began.
+    fn get_round_counts(&self) -> Option<RoundCounts> {
         let last_round = self.last_round.lock();
         last_round.as_ref().filter(|it| matches!(it.0.has_changed(), Ok(false))).map(|it| it.1)
     }
@@ -292,7 +307,8 @@ impl Store {
     async fn publish_unconfirmed_count(self: Arc<Self>) {
         loop {
             let min_count = u64::from(self.check_readiness().is_err());
-            let count = self.count_unconfirmed_objects().unwrap_or(1).max(min_count);
+            let count =
+                self.get_round_counts().map_or(1, |counts| counts.unconfirmed_count).max(min_count);
             metrics::gauge!("lazypage_store_unconfirmed_objects").set(count as f64);
             tokio::time::sleep(GAUGE_INTERVAL).await;
         }
@@ -300,21 +316,25 @@ impl Store {
 
     /// Replaces an address that this store has announced from another disk, as before a rollback.
     fn correct_own_address(&self) {
-        let member = self.topology.get_membership().0.remove(&self.name);
+        let member = self.topology.get_membership().members.remove(&self.name);
         if let Some(mut member) = member.filter(|it| it.version > 0 && it.address != self.address) {
             self.address_correction.call_once(|| {
                 member.replace_address(self.address.clone());
-                self.topology.merge_membership(Membership([(self.name.clone(), member)].into()));
+                self.topology
+                    .merge_membership(Membership::from_members([(self.name.clone(), member)]));
             });
         }
     }
 
     fn handle_gossip(&self, mut membership: Membership) -> Reply {
-        if let Some(member) = membership.0.get_mut(&self.name).filter(|it| it.address.is_empty()) {
+        if let Some(member) =
+            membership.members.get_mut(&self.name).filter(|it| it.address.is_empty())
+        {
             member.replace_address(self.address.clone());
         }
         self.topology.merge_membership(membership);
         self.correct_own_address();
+        self.announce_zone();
         let mut saved_membership = self.saved_membership.lock();
         let membership = self.topology.get_membership();
         if *saved_membership != membership {
@@ -332,8 +352,10 @@ impl Store {
                 Err(error) => tracing::warn!(%error, "cannot save the id of the set of stores"),
             }
         }
+        let counts = self.get_round_counts();
         let status = StoreStatus {
-            unconfirmed_object_count: self.count_unconfirmed_objects(),
+            unconfirmed_object_count: counts.map(|counts| counts.unconfirmed_count),
+            unprotected_object_count: counts.map(|counts| counts.unprotected_count),
             ..self.disk.get_status()
         };
         Reply::Status {

@@ -1,11 +1,10 @@
 //! Decides what a store does about one of its copies, given the states of the others. No I/O.
 //!
 //! The absence of a copy elsewhere never removes one. A copy is removed only if a client deleted
-//! that very put, or if three stores that rank before this one hold the content. The ranking of two
-//! stores is the same in every view, so the three highest-ranked holders always keep theirs.
+//! that very put, or if the three placements hold the content (see `ranking`).
 
-use crate::membership::COPY_COUNT;
 use crate::protocol::CopyState;
+use crate::ranking::COPY_COUNT;
 
 /// One of the stores that should hold an object. They are listed in rank order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

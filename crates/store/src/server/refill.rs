@@ -1,7 +1,11 @@
-//! Decides whether a store that has started holds its share of the objects.
+//! Decides whether a store that has started is ready.
 //!
-//! Its disk may be empty or an older copy, and it has missed the puts of its downtime. So it
-//! compares its index with the listing of each other store. Repair sends the missing copies.
+//! It has missed the puts of its downtime, so it compares its index with the listing of each other
+//! store, and waits until repair has sent it its share.
+//!
+//! A store that started empty may have held one of the only two copies of any object, also outside
+//! its share. So it omits no silent store, and waits until each listed object is in two failure
+//! domains. Only then may the next disk be replaced (`journal/store-readiness.md`).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,9 +15,9 @@ use lazypage_core::Result;
 use tokio::time::sleep;
 
 use super::Store;
-use super::repair::{check_copies, select_placements};
 use crate::StoreState;
-use crate::protocol::{CopyState, MAX_BATCH_LENGTH, ObjectInfo};
+use crate::protocol::{CopyState, MAX_BATCH_LENGTH, ObjectInfo, REFILL_DELAY};
+use crate::ranking::{RankedStore, select_placements};
 use crate::topology::StoreHandle;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,7 +26,7 @@ const PAUSE_FACTOR: u32 = 4;
 
 /// The result of the comparison with one other store.
 pub(super) enum RefillState {
-    /// This store lacks `object_count` of that store's objects, including `first_key`.
+    /// `object_count` of that store's objects, including `first_key`, lack a required copy.
     Incomplete {
         object_count: usize,
         first_key: String,
@@ -36,31 +40,52 @@ impl Store {
         if let Some(fault) = self.disk.get_status().write_fault {
             return Err(fault);
         }
-        // A dead store's objects are rebuilt from their other copies.
-        let mut stores = self.list_uncompared_stores().into_iter();
-        let Some(store) = stores.find(|store| !self.topology.is_dead(store)) else { return Ok(()) };
+        let stores = self.list_uncompared_stores().into_iter();
+        let Some(store) = stores.min_by_key(|store| store.is_reachable()) else { return Ok(()) };
         let name = &store.name;
         Err(match self.refill_states.lock().get(name) {
+            _ if !store.is_reachable() => format!(
+                "it cannot reach store {name}, which may hold the last copy of an object; restore \
+                 the connection, or start or remove that store"
+            ),
             Some(RefillState::Incomplete { object_count, first_key }) => {
-                format!("it lacks {object_count} objects of store {name}, such as {first_key}")
+                format!("{object_count} objects of store {name} lack a copy, such as {first_key}")
             }
             _ => format!("it has not compared its objects with those of store {name}"),
         })
     }
 
+    /// Lists the stores whose comparison readiness still requires.
     fn list_uncompared_stores(&self) -> Vec<Arc<StoreHandle>> {
-        if self.topology.get_state(&self.name) != Some(StoreState::Active) {
-            return Vec::new();
-        }
-        let stores = self.topology.list_stores().into_iter().map(|store| store.0);
-        let is_complete =
-            |name| matches!(self.refill_states.lock().get(&name), Some(RefillState::Complete));
-        stores.filter(|store| store.name != self.name && !is_complete(store.name.clone())).collect()
+        let mut stores = match self.topology.get_state(&self.name) {
+            Some(StoreState::Active | StoreState::Draining) if self.disk.is_refilling() => {
+                self.topology.list_stores().into_iter().map(|(store, _)| store).collect()
+            }
+            Some(StoreState::Active) => self.topology.list_required_stores(),
+            _ => Vec::new(),
+        };
+        let states = self.refill_states.lock();
+        stores.retain(|store| {
+            store.name != self.name
+                && !matches!(states.get(&store.name), Some(RefillState::Complete))
+        });
+        stores
     }
 
     pub(super) async fn run_refill_check(self: Arc<Self>) {
+        if self.disk.is_refilling() {
+            sleep(REFILL_DELAY).await;
+        }
         loop {
             let stores = self.list_uncompared_stores();
+            // A store that knows no other may yet be contacted by some.
+            if stores.is_empty()
+                && !self.refill_states.lock().is_empty()
+                && self.disk.is_refilling()
+                && let Err(error) = self.access_disk(|store| store.disk.finish_refill()).await
+            {
+                tracing::warn!(%error, "cannot record the end of the refill");
+            }
             let live_stores = stores.iter().filter(|store| !self.topology.is_dead(store));
             let comparisons: Vec<_> =
                 live_stores.map(|store| self.wait_for_objects(store)).collect();
@@ -69,16 +94,18 @@ impl Store {
         }
     }
 
-    /// Returns once this store has its share of the intact objects that `source` has now.
+    /// Returns once each intact object that `source` has now has its required copies.
     async fn wait_for_objects(self: &Arc<Self>, source: &StoreHandle) -> Result<()> {
         // The configuration may list only some stores, and `source` knows the others.
         self.topology.exchange_gossip(source, self.topology.get_membership()).await?;
+        // The reply may have named another zone, which replaces the handle.
+        let Some(source) = &self.topology.find_store(&source.name) else { return Ok(()) };
         let (mut objects, mut after) = (Vec::new(), String::new());
         loop {
             let page = source.list_objects("", &after).await?;
             let Some(last) = page.last() else { break };
             after.clone_from(&last.key);
-            objects.extend(self.select_missing_objects(page));
+            objects.extend(self.select_incomplete_objects(page, source).await);
         }
         let (mut request_time, mut request_delay) = (Instant::now(), self.tuning.repair_interval);
         while let Some(first) = objects.first() {
@@ -93,12 +120,12 @@ impl Store {
             self.refill_states.lock().insert(source.name.clone(), state);
             let (start_time, mut intact_objects) = (Instant::now(), Vec::new());
             for batch in objects.chunks(MAX_BATCH_LENGTH) {
-                let states = check_copies(source, batch.to_vec(), false).await?;
+                let states = source.check_copies(batch.to_vec(), false).await?;
                 let present = batch.iter().zip(states).filter(|it| it.1 == CopyState::Present);
                 intact_objects.extend(present.map(|it| it.0.clone()));
             }
             sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() * PAUSE_FACTOR)).await;
-            objects = self.select_missing_objects(intact_objects);
+            objects = self.select_incomplete_objects(intact_objects, source).await;
         }
         self.delete_unreadable_files(source).await?;
         self.refill_states.lock().insert(source.name.clone(), RefillState::Complete);
@@ -109,7 +136,7 @@ impl Store {
     async fn delete_unreadable_files(self: &Arc<Self>, source: &StoreHandle) -> Result<()> {
         for hashes in self.disk.list_unreadable_files().chunks(MAX_BATCH_LENGTH) {
             let objects = hashes.iter().map(|&put_id| ObjectInfo { put_id, ..Default::default() });
-            let states = check_copies(source, Vec::from_iter(objects), false).await?;
+            let states = source.check_copies(Vec::from_iter(objects), false).await?;
             for (&hash, state) in hashes.iter().zip(states) {
                 if state == CopyState::Deleted {
                     self.access_disk(move |store| store.disk.delete_unreadable_file(hash)).await?;
@@ -119,13 +146,23 @@ impl Store {
         Ok(())
     }
 
-    /// Returns those of `objects` that this store should hold, and does not.
-    fn select_missing_objects(&self, mut objects: Vec<ObjectInfo>) -> Vec<ObjectInfo> {
+    /// Returns those of `source`'s `objects` that this store should hold, and does not. After an
+    /// empty start, it also returns those that are only in the failure domain of `source`.
+    async fn select_incomplete_objects(
+        &self,
+        objects: Vec<ObjectInfo>,
+        source: &Arc<StoreHandle>,
+    ) -> Vec<ObjectInfo> {
         let stores = self.list_target_stores();
-        objects.retain(|info| {
+        let (mut incomplete, others): (Vec<_>, Vec<_>) = objects.into_iter().partition(|info| {
             self.disk.get_copy_state(info) == CopyState::Missing
-                && select_placements(info, &stores).iter().any(|store| store.name == self.name)
+                && select_placements(&info.key, &stores).iter().any(|store| store.name == self.name)
         });
-        objects
+        if self.disk.is_refilling() && !others.is_empty() {
+            let mut surveys = self.survey_objects(others, &stores).await;
+            surveys.retain(|survey| !self.is_protected(survey, source.get_domain()));
+            incomplete.extend(surveys.into_iter().map(|survey| survey.info));
+        }
+        incomplete
     }
 }

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use lazypage_core::zones::FailureDomain;
 use lazypage_core::{ErrorKind, Result, bail};
 use tokio::time::{sleep, timeout};
 
 use super::Store;
 use super::plan::{Action, PlacementState, choose_action};
 use crate::StoreState;
-use crate::membership::{COPY_COUNT, rank_stores};
-use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request};
+use crate::protocol::{ByteRange, CopyState, ObjectInfo, Request};
+use crate::ranking::{RankedStore, is_surplus, select_placements, select_targets};
 use crate::topology::{Lane, StoreHandle};
 
 const MAX_CONCURRENT_COPIES: usize = 2;
@@ -31,6 +32,22 @@ const SCRUB_FILE_OVERHEAD_BYTES: u64 = 16 << 10;
 
 type Placements = Vec<Arc<StoreHandle>>;
 
+/// The local objects that need attention, as one repair round found them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RoundCounts {
+    /// Those that are not confirmed on all of their placements.
+    pub unconfirmed_count: u64,
+    /// Those that are confirmed in no other failure domain.
+    pub unprotected_count: u64,
+}
+
+/// The placements of one object in rank order, and what each has of it.
+pub(super) struct ObjectSurvey {
+    pub info: ObjectInfo,
+    placements: Placements,
+    states: Vec<PlacementState>,
+}
+
 impl Store {
     pub(super) async fn run_repair(self: Arc<Self>) {
         let mut changes = self.topology.changes.subscribe();
@@ -42,18 +59,23 @@ impl Store {
             if std::mem::replace(&mut membership, self.topology.get_membership()) != membership {
                 membership_time = Instant::now();
             }
-            let unconfirmed_count = self.run_repair_round(membership_time).await;
-            *self.last_round.lock() = Some((changes.clone(), unconfirmed_count));
+            let counts = self.run_repair_round(membership_time).await;
+            *self.last_round.lock() = Some((changes.clone(), counts));
+            if counts.unprotected_count == 0 {
+                self.announce_verified_zone();
+            }
             let status = self.disk.get_status();
             metrics::gauge!("lazypage_store_objects").set(status.object_count as f64);
             metrics::gauge!("lazypage_store_stored_bytes").set(status.stored_bytes as f64);
             metrics::gauge!("lazypage_store_corrupt_objects")
                 .set(status.corrupt_object_count as f64);
 
-            let factor = match unconfirmed_count {
+            let is_any_draining =
+                membership.members.values().any(|member| member.state == StoreState::Draining);
+            let factor = match counts.unconfirmed_count {
                 0 => IDLE_PAUSE_FACTOR,
                 // An operator's command waits for the next count.
-                _ if membership.0.values().any(|it| it.state == StoreState::Draining) => 0,
+                _ if is_any_draining => 0,
                 _ => BUSY_PAUSE_FACTOR,
             };
             let idle_pause = start_time.elapsed() * factor;
@@ -64,32 +86,25 @@ impl Store {
 
     /// Returns the stores among which the placements of each object are chosen.
     pub(super) fn list_target_stores(&self) -> Placements {
-        // A dead store is replaced by the next in rank, if there is one.
-        let stores = self.topology.list_stores().into_iter();
-        let mut stores: Placements =
-            stores.filter(|store| store.1 == StoreState::Active).map(|store| store.0).collect();
-        stores.sort_by_cached_key(|store| self.topology.is_dead(store));
-        let live_count = stores.iter().filter(|store| !self.topology.is_dead(store)).count();
-        stores.truncate(live_count.max(COPY_COUNT));
-        stores
+        select_targets(self.topology.list_active_stores(), |store| self.topology.is_dead(store))
     }
 
-    /// Returns the count of local objects that are not confirmed on all of their placements. It
-    /// covers every object from before `membership_time`, when the membership last changed.
-    async fn run_repair_round(self: &Arc<Self>, membership_time: Instant) -> u64 {
+    /// Repairs and counts every local object from before `membership_time`, when the membership
+    /// last changed, and the later ones that are no longer being written.
+    async fn run_repair_round(self: &Arc<Self>, membership_time: Instant) -> RoundCounts {
+        let mut counts = RoundCounts::default();
         let is_active = match self.topology.get_state(&self.name) {
-            Some(StoreState::Removed) => return 0,
+            Some(StoreState::Removed) => return counts,
             state => state == Some(StoreState::Active),
         };
         if is_active {
             *self.verified_copies.lock() = Default::default();
         }
         let stores = self.list_target_stores();
-        let mut unconfirmed_count = 0;
         let mut after = String::new();
         loop {
             let mut objects = self.disk.list_objects("", &after);
-            let Some(last) = objects.last() else { return unconfirmed_count };
+            let Some(last) = objects.last() else { return counts };
             after.clone_from(&last.key);
             // The writer of a new object may still be sending its third copy.
             let min_age = self.tuning.repair_interval;
@@ -97,24 +112,46 @@ impl Store {
                 let write_time = self.disk.get_write_time(&info.key).filter(|_| is_active);
                 write_time.is_none_or(|time| time <= membership_time || time.elapsed() >= min_age)
             });
-            unconfirmed_count += self.repair_objects(objects, &stores, is_active).await;
+            let surveys = self.survey_objects(objects, &stores).await;
+            let unprotected =
+                surveys.iter().filter(|survey| !self.is_protected(survey, self.get_domain()));
+            counts.unprotected_count += unprotected.count() as u64;
+            counts.unconfirmed_count += self.repair_objects(surveys, is_active).await;
         }
     }
 
-    async fn repair_objects(
-        self: &Arc<Self>,
+    /// Returns whether a placement outside `domain` has the object's key, or knows of its deletion.
+    pub(super) fn is_protected(
+        &self,
+        survey: &ObjectSurvey,
+        domain: FailureDomain<&str, &str>,
+    ) -> bool {
+        survey.placements.iter().zip(&survey.states).any(|(store, state)| match state {
+            PlacementState::Local => {
+                self.get_domain() != domain
+                    && self.disk.get_copy_state(&survey.info) != CopyState::Missing
+            }
+            PlacementState::Remote(state) => {
+                store.get_domain() != domain && *state != CopyState::Missing
+            }
+            PlacementState::Unknown => false,
+        })
+    }
+
+    /// Asks the placements of each of `objects`, among `stores`, for the states of their copies.
+    pub(super) async fn survey_objects(
+        &self,
         objects: Vec<ObjectInfo>,
         stores: &Placements,
-        is_active: bool,
-    ) -> u64 {
+    ) -> Vec<ObjectSurvey> {
         let placements: Vec<_> =
-            objects.iter().map(|info| select_placements(info, stores)).collect();
+            objects.iter().map(|info| select_placements(&info.key, stores)).collect();
         let check_store = async |store: &Arc<StoreHandle>| {
             let is_placed =
                 |index: &usize| placements[*index].iter().any(|other| Arc::ptr_eq(other, store));
             let indexes: Vec<_> = (0..objects.len()).filter(is_placed).collect();
             let selected = indexes.iter().map(|&index| objects[index].clone()).collect();
-            let states = check_copies(store, selected, false).await.unwrap_or_default();
+            let states = store.check_copies(selected, false).await.unwrap_or_default();
             let name = store.name.clone();
             indexes
                 .into_iter()
@@ -126,16 +163,23 @@ impl Store {
         let checks: Vec<_> = remote_stores.map(check_store).collect();
         let states: HashMap<_, _> = join_all(checks).await.into_iter().flatten().collect();
 
-        let mut actions = Vec::new();
-        for (index, (info, placements)) in objects.into_iter().zip(placements).enumerate() {
+        let surveys = objects.into_iter().zip(placements).enumerate();
+        Vec::from_iter(surveys.map(|(index, (info, placements))| {
             let get_state =
                 |store: &Arc<StoreHandle>| match states.get(&(index, store.name.clone())) {
                     Some(state) => PlacementState::Remote(*state),
                     None if store.name == self.name => PlacementState::Local,
                     None => PlacementState::Unknown,
                 };
-            let action =
-                choose_action(&placements.iter().map(get_state).collect::<Vec<_>>(), is_active);
+            ObjectSurvey { info, states: placements.iter().map(get_state).collect(), placements }
+        }))
+    }
+
+    /// Returns the count of objects that are not confirmed on all of their placements.
+    async fn repair_objects(self: &Arc<Self>, surveys: Vec<ObjectSurvey>, is_active: bool) -> u64 {
+        let mut actions = Vec::new();
+        for ObjectSurvey { info, placements, states } in surveys {
+            let action = choose_action(&states, is_active);
             if action != Action::Keep || !is_active {
                 actions.push(self.clone().perform_action(action, info, placements));
             }
@@ -230,10 +274,7 @@ impl Store {
         placements: &Placements,
     ) -> Result<()> {
         // A store that has taken itself for dead is not ranked by the rule that makes this safe.
-        let mut ranking: Vec<_> =
-            placements.iter().map(|store| &store.name).chain([&self.name]).collect();
-        rank_stores(&info.key, &mut ranking, |name| name);
-        if ranking.last() != Some(&&self.name) {
+        if !is_surplus(&info.key, (&self.name, self.zone.as_deref()), placements) {
             return Ok(());
         }
         for store in placements {
@@ -263,29 +304,9 @@ impl Store {
     }
 }
 
-/// Returns those of `stores` that should hold the object, in rank order.
-pub(super) fn select_placements(info: &ObjectInfo, stores: &Placements) -> Placements {
-    let mut placements = stores.clone();
-    rank_stores(&info.key, &mut placements, |store| &store.name);
-    placements.truncate(COPY_COUNT);
-    placements
-}
-
 async fn verify_remote_copy(store: &StoreHandle, info: &ObjectInfo) -> Result<()> {
-    if check_copies(store, vec![info.clone()], true).await? != [CopyState::Present] {
+    if store.check_copies(vec![info.clone()], true).await? != [CopyState::Present] {
         bail!(Unavailable, "store {} no longer has an intact copy", store.name);
     }
     Ok(())
-}
-
-pub(super) async fn check_copies(
-    store: &StoreHandle,
-    objects: Vec<ObjectInfo>,
-    verify_content: bool,
-) -> Result<Vec<CopyState>> {
-    let request = store.encode_request(&Request::Check { objects, verify_content });
-    match store.send_request(Lane::Download, request).await? {
-        (Reply::CopyStates(states), _) => Ok(states),
-        _ => Err(store.build_reply_error()),
-    }
 }

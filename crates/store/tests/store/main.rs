@@ -5,6 +5,8 @@ mod faults;
 #[cfg(target_os = "linux")]
 mod pacing;
 mod proxy;
+mod readiness;
 mod rebalancing;
 mod seaweedfs;
 mod support;
+mod zones;

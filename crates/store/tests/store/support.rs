@@ -40,6 +40,17 @@ impl TestStore {
         self.server.take().unwrap().stop().await;
     }
 
+    /// Restarts the store on an empty directory.
+    pub async fn replace_disk(&mut self) {
+        self.stop().await;
+        std::fs::remove_dir_all(&self.config.data_dir).unwrap();
+        self.start().await;
+    }
+
+    pub fn check_readiness(&self) -> Result<(), String> {
+        self.server.as_ref().unwrap().check_readiness()
+    }
+
     pub fn list_files(&self) -> Vec<PathBuf> {
         let entries = std::fs::read_dir(self.config.data_dir.join("objects")).into_iter().flatten();
         entries
@@ -53,6 +64,7 @@ async fn create_store(directory: &TempDir, index: usize, dead_timeout: Duration)
     let (proxy, name) = (Proxy::start().await, format!("store{index}"));
     let interval = Duration::from_millis(100);
     let config = StoreConfig {
+        zone: None,
         data_dir: directory.path().join(&name),
         key_dir: directory.path().join("keys"),
         listen: ([127, 0, 0, 1], 0).into(),
@@ -76,11 +88,17 @@ impl TestCluster {
     }
 
     pub async fn start_with_dead_timeout(store_count: usize, dead_timeout: Duration) -> Self {
+        Self::start_in_zones(&vec![None; store_count], dead_timeout).await
+    }
+
+    /// Starts one store for each element of `zones`.
+    pub async fn start_in_zones(zones: &[Option<&str>], dead_timeout: Duration) -> Self {
         let directory = TempDir::new().unwrap();
         generate_keys(&directory.path().join("keys")).unwrap();
         let mut stores = Vec::new();
-        for index in 0..store_count {
+        for (index, zone) in zones.iter().enumerate() {
             stores.push(create_store(&directory, index, dead_timeout).await);
+            stores[index].config.zone = zone.map(str::to_owned);
         }
         let addresses: Vec<_> = stores.iter().map(|store| store.config.stores[0].clone()).collect();
         for store in &mut stores {
