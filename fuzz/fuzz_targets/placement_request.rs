@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|payloads: Vec<&[u8]>| {
     run_async(async {
         let host = open_host(&MemoryDisk::new(0)).await.unwrap();
         let (name, peer_address, device_address) = Default::default();
-        let nodes = [NodeAddress { id: 1, name, peer_address, device_address }];
+        let nodes = [NodeAddress { id: 1, name, peer_address, device_address, zone: None }];
         let directory = Directory::open(None, &nodes);
         bootstrap_cluster(&host, &directory, &nodes, 1).await.unwrap();
         // The network is in memory, so no address in a request is contacted.

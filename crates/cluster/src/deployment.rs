@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use lazypage_core::zones::{check_zone_keys, check_zones};
 use lazypage_node::{NodeAddress, NodeConfig, Tuning};
 use lazypage_store::{ObjectStorageConfig, S3Config, StoreAddress, StoreConfig, StoreTuning};
 use lazypage_transport::parse_toml_text;
@@ -76,6 +77,8 @@ pub struct Machine {
     pub id: u64,
     /// The name or IP address that the other machines connect to.
     pub host: String,
+    /// Machines that may fail together have the same zone. Set it for every machine, or for none.
+    pub zone: Option<String>,
     /// The `host:port` that devices connect to, if it is not `host` and `base_port`.
     pub device_address: Option<String>,
     /// The interface to listen on. By default, `host` if that is a loopback address, else all.
@@ -98,7 +101,7 @@ fn list_all_roles() -> Vec<Role> {
 impl Machine {
     pub(crate) fn on_loopback(id: u64, base_port: u16, roles: Vec<Role>) -> Self {
         let host = Ipv4Addr::LOCALHOST.to_string();
-        Self { id, host, device_address: None, listen: None, base_port, roles }
+        Self { id, host, zone: None, device_address: None, listen: None, base_port, roles }
     }
 
     /// Returns `node1`, `store1` and so on.
@@ -114,6 +117,7 @@ impl Machine {
             name: self.get_process_name(Role::Node),
             peer_address: self.format_address(Port::NodePeer),
             device_address: device_address.unwrap_or_else(|| self.format_address(Port::Device)),
+            zone: self.zone.clone(),
         }
     }
 
@@ -123,6 +127,10 @@ impl Machine {
         } else {
             Port::StoreMetrics
         })
+    }
+
+    fn describe_zone(&self) -> (String, Option<&str>) {
+        (format!("machine {}", self.id), self.zone.as_deref())
     }
 
     fn format_address(&self, port: Port) -> String {
@@ -210,7 +218,18 @@ impl Deployment {
                 "the ports of machine {id} overlap those of another machine on {host}"
             );
         }
-        Ok(())
+        let machines = self.machines.iter().filter(|machine| !machine.roles.is_empty());
+        check_zone_keys(&Vec::from_iter(machines.map(Machine::describe_zone)))
+            .map_err(|error| anyhow!(error.message))
+    }
+
+    /// Fails if the nodes or the stores are in only one or two zones. Such a file can be read, so
+    /// that it can be written one machine at a time, but no server starts with it.
+    pub fn check_zone_count(&self) -> Result<()> {
+        [Role::Node, Role::Store].into_iter().try_for_each(|role| {
+            let zones = Vec::from_iter(self.list_machines(role).map(Machine::describe_zone));
+            check_zones(role.as_str(), &zones).map_err(|error| anyhow!(error.message))
+        })
     }
 
     /// Returns the machine `id`.
@@ -256,7 +275,7 @@ impl Deployment {
         StoreConfig {
             data_dir: self.data_dir.join(&name),
             name,
-            zone: None,
+            zone: machine.zone.clone(),
             key_dir: self.key_dir.clone(),
             listen: machine.get_listen_address(Port::Store),
             metrics_listen: Some(machine.get_metrics_listen_address(Role::Store)),

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lazypage_client::admin::Admin;
 use lazypage_core::Access;
 use lazypage_node::NodeConfig;
-use lazypage_store::ObjectStorageConfig;
+use lazypage_store::{ObjectStorageConfig, StoreConfig};
 use lazypage_transport::{
     ClientConfig, NativeTransport, keys,
     token::{ALL_VOLUMES, TokenIssuer},
@@ -140,7 +140,7 @@ impl LocalCluster {
     }
 
     /// Configures a new machine and returns the names of its processes. They join the cluster
-    /// when they are started.
+    /// when they are started. If the cluster has zones, the machine is in the smallest.
     pub fn add_machine(&self, roles: &[Role]) -> Result<Vec<String>> {
         let _lock = self.layout.lock_cluster()?;
         let mut deployment = self.get_deployment();
@@ -152,7 +152,10 @@ impl LocalCluster {
                 break port;
             }
         };
-        let machine = Machine::on_loopback(id, base_port, roles.to_vec());
+        let zones = deployment.machines.iter().filter_map(|machine| machine.zone.as_ref());
+        let count_machines = |zone: &&String| zones.clone().filter(|other| other == zone).count();
+        let zone = zones.clone().min_by_key(count_machines).cloned();
+        let machine = Machine { zone, ..Machine::on_loopback(id, base_port, roles.to_vec()) };
         deployment.machines.push(machine.clone());
         self.write_machine_configs(&deployment, &machine)?;
         // A node finds the stores through those in its file, and all earlier ones may be removed.
@@ -259,6 +262,31 @@ impl LocalCluster {
         self.list_names(Role::Node)
             .iter()
             .try_for_each(|name| self.edit_node_config(name, &mut edit))
+    }
+
+    /// Copies each machine's zone from the settings file to its processes, for their next start.
+    pub fn apply_zones(&self) -> Result<()> {
+        let deployment = self.get_deployment();
+        deployment.check_zone_count()?;
+        for machine in deployment.list_machines(Role::Node) {
+            let name = machine.get_process_name(Role::Node);
+            let nodes = self.read_node_config(&name)?.nodes;
+            if nodes.iter().any(|node| node.id == machine.id && node.zone != machine.zone) {
+                let get_zone = |id| deployment.get_machine(id).ok()?.zone.clone();
+                self.edit_node_config(&name, |config| {
+                    config.nodes.iter_mut().for_each(|node| node.zone = get_zone(node.id));
+                })?;
+            }
+        }
+        for machine in deployment.list_machines(Role::Store) {
+            let path = self.layout.config_file(&machine.get_process_name(Role::Store));
+            let config: StoreConfig = read_toml_file(&path)?;
+            if config.zone != machine.zone {
+                let config = StoreConfig { zone: machine.zone.clone(), ..config };
+                keys::write_private_file(&path, &toml::to_string(&config)?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Paths are written relative to the file, so that a copy of the directory is a separate cluster.

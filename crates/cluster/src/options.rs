@@ -1,8 +1,9 @@
 //! The options of a local cluster, and the deployment on loopback that follows from them.
 
-use std::path::PathBuf;
+use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lazypage_core::zones::MIN_ZONE_COUNT;
 use lazypage_node::Tuning;
 use lazypage_store::{S3Config, StoreTuning};
 
@@ -21,6 +22,8 @@ pub struct ClusterOptions {
     /// By default, as many as nodes.
     pub store_count: Option<usize>,
     pub shard_count: u32,
+    /// Machine N is in the zone `zone{N % zone_count}`. By default, no machine has a zone.
+    pub zone_count: Option<NonZeroU64>,
     /// The first of five consecutive ports per node. By default, free ports are chosen.
     pub base_port: Option<u16>,
     pub tuning: Tuning,
@@ -39,6 +42,7 @@ impl Default for ClusterOptions {
             node_count: 3,
             store_count: None,
             shard_count: DEFAULT_SHARD_COUNT,
+            zone_count: None,
             base_port: None,
             tuning: Tuning::default(),
             store_tuning: StoreTuning::default(),
@@ -67,6 +71,13 @@ pub(crate) fn plan_deployment(
         machine_count <= MAX_MACHINE_COUNT,
         "{machine_count} nodes or stores were requested; a local cluster has at most {MAX_MACHINE_COUNT}"
     );
+    if let Some(zone_count) = options.zone_count {
+        ensure!(
+            (MIN_ZONE_COUNT..=machine_count).contains(&(zone_count.get() as usize)),
+            "{zone_count} zones were requested for {machine_count} machines; a cluster needs at \
+             least {MIN_ZONE_COUNT} zones, with a machine in each"
+        );
+    }
     let mut machines = Vec::new();
     for index in 0..machine_count {
         let base_port = match options.base_port {
@@ -75,7 +86,9 @@ pub(crate) fn plan_deployment(
         };
         let roles = [(Role::Node, node_count), (Role::Store, store_count)];
         let roles = roles.into_iter().filter(|&(_, count)| index < count).map(|(role, _)| role);
-        machines.push(Machine::on_loopback(index as u64 + 1, base_port, roles.collect()));
+        let id = index as u64 + 1;
+        let zone = options.zone_count.map(|zone_count| format!("zone{}", id % zone_count));
+        machines.push(Machine { zone, ..Machine::on_loopback(id, base_port, roles.collect()) });
     }
     let deployment = Deployment {
         shard_count: options.shard_count,
@@ -85,6 +98,7 @@ pub(crate) fn plan_deployment(
         ..Deployment::new(machines)
     };
     deployment.validate()?;
+    deployment.check_zone_count()?;
     Ok(deployment)
 }
 

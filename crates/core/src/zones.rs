@@ -31,18 +31,23 @@ pub fn check_zone_name(server_name: &str, zone: Option<&str>) -> Result<()> {
     })
 }
 
-/// Checks that none of `servers` has a zone, or that all have one and span [`MIN_ZONE_COUNT`] zones.
-/// Each server is a name and a zone. `role` is `"node"` or `"store"`.
-pub fn check_zones(role: &str, servers: &[(String, Option<&str>)]) -> Result<()> {
+/// Checks that all or none of `servers` have a zone. Each server is a name and a zone.
+pub fn check_zone_keys(servers: &[(String, Option<&str>)]) -> Result<()> {
     servers.iter().try_for_each(|(name, zone)| check_zone_name(name, *zone))?;
-    let zones = BTreeSet::from_iter(servers.iter().filter_map(|(_, zone)| *zone));
-    if zones.is_empty() {
-        return Ok(());
-    }
-    if let Some((name, _)) = servers.iter().find(|(_, zone)| zone.is_none()) {
+    if let Some((name, _)) = servers.iter().find(|(_, zone)| zone.is_none())
+        && servers.iter().any(|(_, zone)| zone.is_some())
+    {
         bail!(InvalidArgument, "{name} has no `zone`; set it for every machine, or for none");
     }
-    if zones.len() < MIN_ZONE_COUNT {
+    Ok(())
+}
+
+/// Like [`check_zone_keys`], and checks that any zones number at least [`MIN_ZONE_COUNT`]. `role`,
+/// such as `"node"`, names the servers in an error.
+pub fn check_zones(role: &str, servers: &[(String, Option<&str>)]) -> Result<()> {
+    check_zone_keys(servers)?;
+    let zones = BTreeSet::from_iter(servers.iter().filter_map(|(_, zone)| *zone));
+    if (1..MIN_ZONE_COUNT).contains(&zones.len()) {
         bail!(
             InvalidArgument,
             "the {role}s are only in the zones {zones:?}, but surviving the loss of a zone takes \

@@ -51,21 +51,28 @@ impl Agent {
     }
 
     /// Returns whether each assigned replica has recovered, is in contact with its leader, and
-    /// votes unless it is leaving.
+    /// votes unless it is leaving. A new replica does not count while the one that it replaces in its
+    /// zone may still vote, since that move waits for as long as another zone is down.
     pub fn is_ready(&self) -> bool {
         let (topology, node_id) = (self.directory.get_topology(), self.host.get_node_id());
         let (replicas, timeout) = (self.replicas.lock(), self.config.demotion_timeout);
         let is_replica_ready = |group_id: &GroupId| {
             let Some(group) = replicas.get(group_id) else { return false };
             let GroupStatus { is_recovered, is_serving, membership, .. } = group.get_status();
+            let leaving = &topology.groups[group_id].leaving;
+            let predecessors = topology.list_zone_peers(node_id, leaving);
+            if !leaving.contains(&node_id)
+                && !membership.voters.contains(&node_id)
+                && predecessors.iter().any(|id| membership.voters.contains(id))
+            {
+                return true;
+            }
             // After a longer silence, the leader may have demoted this replica.
             let is_current = is_serving
                 || group.get_last_contact_time().is_some_and(|it| it.elapsed() < timeout);
             let is_voter = membership.voters.contains(&node_id)
                 && !membership.changing_voters.contains(&node_id);
-            is_recovered
-                && is_current
-                && (is_voter || topology.groups[group_id].leaving.contains(&node_id))
+            is_recovered && is_current && (is_voter || leaving.contains(&node_id))
         };
         topology.nodes.contains_key(&node_id)
             && self.host.get_stall_duration() < timeout
@@ -146,7 +153,14 @@ impl Agent {
                     if assigned_groups.contains(&group_id) || group.get_status().is_serving =>
                 {
                     let timeout = self.get_demotion_timeout();
-                    membership::advance_membership(group, assignment, is_confirmed, timeout).await
+                    membership::advance_membership(
+                        group,
+                        &topology,
+                        assignment,
+                        is_confirmed,
+                        timeout,
+                    )
+                    .await
                 }
                 // A later append may come from a leader whose newer topology assigns this node.
                 Some(_)

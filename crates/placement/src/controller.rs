@@ -122,7 +122,9 @@ impl Controller {
     fn check_new_address(&self, address: &NodeAddress) -> Option<Outcome> {
         let topology = self.directory.get_topology();
         let recorded = &topology.nodes.get(&address.id)?.address;
-        if recorded == address || topology.bootstrap_ids.get(&address.id) == Some(&None) {
+        if recorded.has_same_addresses(address)
+            || topology.bootstrap_ids.get(&address.id) == Some(&None)
+        {
             return None;
         }
         let heartbeats = self.lock_heartbeats()?;

@@ -141,7 +141,7 @@ fn has_moved(node_id: NodeId, previous: &Topology, next: &Topology) -> bool {
     let nodes = previous.nodes.get(&node_id).zip(next.nodes.get(&node_id));
     // Until an initial node's first heartbeat, its addresses are those in another node's file.
     previous.bootstrap_ids.get(&node_id) != Some(&None)
-        && nodes.is_some_and(|(previous, next)| previous.address != next.address)
+        && nodes.is_some_and(|(previous, next)| !previous.address.has_same_addresses(&next.address))
 }
 
 fn replace_file(path: &Path, data: &[u8]) -> io::Result<()> {

@@ -8,6 +8,7 @@
 //! Invariants:
 //! - The topology states intent. Safety rests on each group's own Raft membership.
 //! - Only committed topologies are distributed, and a node's topology version never decreases.
+//! - No step gives a zone a second voter of a group (`journal/zones.md`).
 //! - Shards start and serve while the metadata group is unavailable.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
@@ -27,10 +28,12 @@ mod move_pacer;
 mod peer_guard;
 mod planner;
 mod protocol;
+mod ring;
 mod service;
 mod stopped_node;
 mod storage_state;
 mod topology;
+mod zones;
 
 pub use config::PlacementConfig;
 pub use directory::Directory;

@@ -3,13 +3,17 @@
 //! A recovery needs the reports of all other voters, so a dead voter would block the next restart.
 //! The leader therefore demotes a silent voter, and promotes it when it has caught up
 //! (`journal/voter-demotion.md`).
+//!
+//! No step puts more voters of one zone into a voter set than the assignment has, which is normally
+//! one. Every quorum then spans two zones. So a move within a zone exchanges its two replicas in one
+//! joint change (`journal/zones.md`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazypage_consensus::{Error, GroupHandle, GroupMetrics, MIN_VOTER_COUNT, Membership, NodeId};
 
-use crate::Assignment;
+use crate::{Assignment, Topology};
 
 /// The number of entries by which a learner may lag when it becomes a voter.
 const MAX_PROMOTION_LAG: u64 = 64;
@@ -36,8 +40,10 @@ pub(crate) fn is_settled(membership: &Membership, assignment: &Assignment) -> bo
 
 /// What the leader of a group knows when it selects a step.
 struct Situation<'a> {
+    leader: NodeId,
     membership: &'a Membership,
     metrics: &'a GroupMetrics,
+    topology: &'a Topology,
     assignment: &'a Assignment,
     /// Whether `assignment` is known to be the newest. Only then do replicas join or leave.
     is_confirmed: bool,
@@ -55,12 +61,78 @@ impl Situation<'_> {
             && self.get_silence(node_id) < MAX_PROMOTION_SILENCE.min(self.demotion_timeout)
     }
 
+    /// Returns whether `node_id` may vote beside `voters`.
+    fn may_join(&self, node_id: NodeId, voters: &BTreeSet<NodeId>) -> bool {
+        let count_peers = |node_ids| self.topology.list_zone_peers(node_id, node_ids).len();
+        let replicas = &self.assignment.replicas;
+        count_peers(voters) <= if replicas.contains(&node_id) { count_peers(replicas) } else { 0 }
+    }
+
+    /// Adds each of `candidates` to `voters`, in order, if its zone permits.
+    fn admit_voters<'a>(
+        &self,
+        mut voters: BTreeSet<NodeId>,
+        candidates: impl IntoIterator<Item = &'a NodeId>,
+    ) -> BTreeSet<NodeId> {
+        for &node_id in candidates {
+            if self.may_join(node_id, &voters) {
+                voters.insert(node_id);
+            }
+        }
+        voters
+    }
+
+    /// Returns the voters after an unfinished joint change: those of both sets, as far as their zones
+    /// permit. Of two in one zone, the leader stays, else a responsive one, else an assigned one.
+    fn merge_voter_sets(&self) -> BTreeSet<NodeId> {
+        let Membership { voters, changing_voters, .. } = self.membership;
+        let mut candidates = Vec::from_iter(changing_voters);
+        candidates.sort_by_key(|id| {
+            (**id != self.leader, !self.is_promotable(id), !self.assignment.replicas.contains(id))
+        });
+        let merged = self.admit_voters(voters - changing_voters, candidates);
+        if merged.len() < MIN_VOTER_COUNT { voters.clone() } else { merged }
+    }
+
+    /// Returns the voters of `Step::CompleteMove`.
+    fn select_final_voters(&self) -> BTreeSet<NodeId> {
+        self.admit_voters([self.leader].into(), &self.assignment.replicas)
+    }
+
+    /// Returns whether a member is newer than the topology, so that it may be in any zone. A silent
+    /// one does not count: after a force of the metadata group, no topology may ever have it.
+    fn has_unknown_zone(&self) -> bool {
+        let Topology { nodes, removed_nodes, .. } = self.topology;
+        let is_unknown = |id| {
+            !nodes.contains_key(id)
+                && !removed_nodes.contains(id)
+                && self.get_silence(id) < self.demotion_timeout
+        };
+        self.membership.voters.union(&self.membership.learners).any(is_unknown)
+            && self.topology.has_zones()
+    }
+
     fn select_step(&self) -> Option<Step> {
         let Membership { voters, learners, is_joint, .. } = self.membership;
         let replicas = &self.assignment.replicas;
+        if self.has_unknown_zone() {
+            return None;
+        }
+        let merged_voters = self.merge_voter_sets();
+        // A demotion during a joint change would keep all other voters of both sets.
+        let may_demote = voters.len() > MIN_VOTER_COUNT && (!is_joint || merged_voters == *voters);
         let silent_voter = voters.iter().find(|id| self.get_silence(id) >= self.demotion_timeout);
-        if let Some(node_id) = silent_voter.filter(|_| voters.len() > MIN_VOTER_COUNT) {
-            return Some(Step::DemoteVoter(*node_id));
+        let silent_voter = silent_voter.copied().filter(|_| may_demote);
+        // `cluster recover` lets any learner replace one of two voters.
+        let remaining_voters = voters - &BTreeSet::from_iter(silent_voter);
+        let may_learn = |node_id: &&NodeId| {
+            remaining_voters.len() > MIN_VOTER_COUNT || self.may_join(**node_id, &remaining_voters)
+        };
+        if let Some(node_id) = learners.iter().find(|id| !may_learn(id)) {
+            return Some(Step::RemoveLearner(*node_id));
+        }
+        if let Some(node_id) = silent_voter {
+            return Some(Step::DemoteVoter(node_id));
         }
         let missing_voters = replicas - voters;
         let promotable = missing_voters.intersection(learners).filter(|id| self.is_promotable(id));
@@ -69,7 +141,9 @@ impl Situation<'_> {
             if let Some(node_id) = learners.difference(replicas).next() {
                 return Some(Step::RemoveLearner(*node_id));
             }
-            if let Some(node_id) = missing_voters.difference(learners).next() {
+            let mut new_learners = missing_voters.difference(learners).filter(may_learn);
+            if let Some(node_id) = new_learners.find(|id| !is_joint || self.may_join(**id, voters))
+            {
                 return Some(Step::AddLearner(*node_id));
             }
             if promotable == missing_voters && !voters.is_subset(replicas) {
@@ -77,13 +151,15 @@ impl Situation<'_> {
             }
         }
         // A leaving voter stays while an assigned replica cannot vote.
-        (*is_joint || !promotable.is_empty()).then(|| Step::ChangeVoters(voters | &promotable))
+        let next_voters = self.admit_voters(merged_voters, &promotable);
+        (*is_joint || next_voters != *voters).then_some(Step::ChangeVoters(next_voters))
     }
 }
 
 /// Takes the next step, if `group` leads and one is due.
 pub(crate) async fn advance_membership(
     group: &GroupHandle,
+    topology: &Topology,
     assignment: &Assignment,
     is_confirmed: bool,
     demotion_timeout: Duration,
@@ -93,7 +169,15 @@ pub(crate) async fn advance_membership(
         return Ok(());
     }
     let (membership, metrics) = (&status.membership, &group.get_metrics());
-    let situation = Situation { membership, metrics, assignment, is_confirmed, demotion_timeout };
+    let situation = Situation {
+        leader: group.get_node_id(),
+        membership,
+        metrics,
+        topology,
+        assignment,
+        is_confirmed,
+        demotion_timeout,
+    };
     let Some(step) = situation.select_step() else { return Ok(()) };
     tracing::info!(group_id = group.get_group_id(), ?step, "changing the membership");
     match step {
@@ -102,10 +186,10 @@ pub(crate) async fn advance_membership(
         Step::DemoteVoter(node_id) => group.demote_voter(node_id).await,
         Step::ChangeVoters(voters) => group.change_voters(voters).await,
         Step::CompleteMove => {
-            let mut voters = assignment.replicas.clone();
-            if voters.insert(group.get_node_id()) {
+            let voters = situation.select_final_voters();
+            if voters != assignment.replicas {
                 // A leader cannot remove itself. If no remaining voter accepts leadership, it
-                // promotes the new replicas first.
+                // first promotes the new replicas of the other zones.
                 for target in assignment.list_hosts() {
                     if assignment.replicas.contains(&target)
                         && group.transfer_leadership(target).await.is_ok()
@@ -123,57 +207,4 @@ pub(crate) async fn advance_membership(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Selects the step of leader 1, whose assignment is nodes 1 to 3. No replica lags.
-    fn select_step(
-        voters: &[NodeId],
-        learners: &[NodeId],
-        silent_nodes: &[NodeId],
-        is_confirmed: bool,
-    ) -> Option<Step> {
-        let demotion_timeout = Duration::from_secs(5);
-        let (voters, learners) = (voters.iter().copied(), learners.iter().copied());
-        Situation {
-            metrics: &GroupMetrics {
-                matched_indexes: voters.clone().chain(learners.clone()).map(|id| (id, 0)).collect(),
-                silence_durations: silent_nodes.iter().map(|id| (*id, demotion_timeout)).collect(),
-                ..Default::default()
-            },
-            membership: &Membership {
-                voters: voters.collect(),
-                learners: learners.collect(),
-                ..Default::default()
-            },
-            assignment: &Assignment { replicas: [1, 2, 3].into(), ..Default::default() },
-            is_confirmed,
-            demotion_timeout,
-        }
-        .select_step()
-    }
-
-    #[test]
-    fn demotion_and_promotion_do_not_need_the_metadata_group() {
-        for is_confirmed in [false, true] {
-            let promotion = Some(Step::ChangeVoters([1, 2, 3].into()));
-            assert_eq!(select_step(&[1, 2, 3], &[], &[], is_confirmed), None);
-            assert_eq!(
-                select_step(&[1, 2, 3], &[], &[3], is_confirmed),
-                Some(Step::DemoteVoter(3))
-            );
-            assert_eq!(select_step(&[1, 2], &[3], &[3], is_confirmed), None);
-            assert_eq!(select_step(&[1, 2], &[3], &[2, 3], is_confirmed), None);
-            assert_eq!(select_step(&[1, 2], &[3], &[], is_confirmed), promotion);
-        }
-    }
-
-    #[test]
-    fn leaving_voter_stays_until_every_assigned_replica_can_vote() {
-        let promotion = Some(Step::ChangeVoters([1, 2, 4].into()));
-        assert_eq!(select_step(&[1, 4], &[2, 3], &[3], true), promotion);
-        assert_eq!(select_step(&[1, 2, 4], &[3], &[3], true), None);
-        assert_eq!(select_step(&[1, 2, 4], &[3], &[], true), Some(Step::CompleteMove));
-        assert_eq!(select_step(&[1, 2, 3, 4], &[], &[], false), None);
-    }
-}
+mod tests;

@@ -1,21 +1,23 @@
 //! Computes the next topology. It performs no I/O and reads no clock.
 //!
-//! The usable nodes form a ring in the order of their ids. Each is the default leader of equally
-//! many shards, whose other replicas are on its two neighbours. So a node exchanges Raft messages
-//! with two peers in a cluster of any size, and its shards share packets (`journal/placement.md`).
+//! Each usable node is the default leader of equally many shards. The `ring` gives their replicas.
 //!
 //! A step replaces one replica of a group, those on dead and draining nodes first. A plan never
-//! lowers a group's number of replicas below three, and a settled ring is a fixed point.
+//! lowers a group's number of replicas below three, or raises the number in a zone above one.
+//! A settled ring is a fixed point.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use lazypage_consensus::{GroupId, NodeId};
 
+use crate::ring::{Ring, build_ring};
 use crate::topology::REPLICA_COUNT;
 use crate::{Assignment, METADATA_GROUP_ID, NodeState, Topology};
 
 /// With five voters, the metadata group survives a dead node and a restart at the same time.
+/// That takes five failure domains.
 const LARGE_METADATA_REPLICA_COUNT: usize = 5;
 /// The limit on the moves of shards in which one node takes part. A move loads a checkpoint and
 /// copies the log, on nodes that may already carry the load of a dead one.
@@ -49,11 +51,14 @@ pub fn plan_topology(topology: &Topology, observation: &Observation) -> Topology
     forget_removed_nodes(&mut next);
 
     let usable_nodes = list_usable_nodes(&next, observation);
-    let ring = build_ring(&usable_nodes);
+    let ring = build_ring(&next, &usable_nodes);
     assign_default_leaders(&mut next, &ring);
     let mut planner = Planner::new(&mut next, &ring, observation);
     planner.repair_groups();
-    planner.align_shards();
+    if planner.may_rebalance() {
+        planner.spread_metadata_group();
+        planner.align_shards();
+    }
     for assignment in next.groups.values_mut() {
         let Assignment { replicas, default_leader, temporary_leader, .. } = assignment;
         temporary_leader.take_if(|id| {
@@ -100,16 +105,6 @@ fn forget_removed_nodes(topology: &mut Topology) {
         removed_nodes.extend(is_removed.then_some(node_id));
         !is_removed
     });
-}
-
-/// For each usable node, the replicas of the shards that it leads by default.
-type Ring = BTreeMap<NodeId, BTreeSet<NodeId>>;
-
-fn build_ring(usable_nodes: &BTreeSet<NodeId>) -> Ring {
-    let nodes = Vec::from_iter(usable_nodes.iter().copied());
-    let list_replicas =
-        |index| [nodes.len() - 1, 0, 1].map(|offset| nodes[(index + offset) % nodes.len()]).into();
-    (0..nodes.len()).map(|index| (nodes[index], list_replicas(index))).collect()
 }
 
 /// Evens out the numbers of shards per default leader, changing as few as possible. Among equal
@@ -179,10 +174,28 @@ impl<'a> Planner<'a> {
         leader.and_then(|id| self.ring.get(&id)).is_some_and(|it| it.contains(&node_id))
     }
 
-    /// Selects a live node without a replica: the default leader, a neighbour of it, or any other.
-    fn select_target(&self, group_id: GroupId) -> Option<NodeId> {
+    /// Returns whether `target` may join `replicas` instead of `source`. It must be in the zone of
+    /// `source`, or in one without a replica. A node without a zone may really be in any.
+    fn may_replace(
+        &self,
+        replicas: &BTreeSet<NodeId>,
+        source: Option<NodeId>,
+        target: NodeId,
+    ) -> bool {
+        let source_zone = source.and_then(|node_id| self.topology.get_zone(node_id));
+        let target_zone = self.topology.get_zone(target);
+        let is_unused_zone =
+            || target_zone.is_some() && !self.topology.has_zone_peer(target, replicas);
+        !replicas.contains(&target) && (target_zone == source_zone || is_unused_zone())
+    }
+
+    /// Selects a live node that may replace `source`: the default leader, a neighbour of it, or any other.
+    fn select_target(&self, group_id: GroupId, source: Option<NodeId>) -> Option<NodeId> {
         let assignment = &self.topology.groups[&group_id];
-        let candidates = self.move_counts.keys().filter(|id| !assignment.replicas.contains(id));
+        let candidates = self
+            .move_counts
+            .keys()
+            .filter(|id| self.may_replace(&assignment.replicas, source, **id));
         candidates.copied().max_by_key(|&id| {
             (
                 assignment.default_leader == Some(id),
@@ -219,25 +232,54 @@ impl<'a> Planner<'a> {
         replicas.copied().filter(|node_id| !self.ring.contains_key(node_id)).collect()
     }
 
+    fn get_expected_replica_count(&self, group_id: GroupId) -> usize {
+        let is_large = group_id == METADATA_GROUP_ID
+            && self.topology.count_domains(self.ring.keys()) >= LARGE_METADATA_REPLICA_COUNT;
+        if is_large { LARGE_METADATA_REPLICA_COUNT } else { REPLICA_COUNT }
+    }
+
     /// Replaces the replicas on dead and draining nodes, and adds missing ones.
     fn repair_groups(&mut self) {
         for group_id in self.topology.groups.keys().copied().collect::<Vec<_>>() {
-            let is_large =
-                group_id == METADATA_GROUP_ID && self.ring.len() >= LARGE_METADATA_REPLICA_COUNT;
-            let expected_count =
-                if is_large { LARGE_METADATA_REPLICA_COUNT } else { REPLICA_COUNT };
+            let expected_count = self.get_expected_replica_count(group_id);
             for source in self.list_unusable_replicas(group_id) {
                 if self.topology.groups[&group_id].replicas.len() > expected_count {
                     self.move_replica(group_id, Some(source), None);
-                } else if let Some(target) = self.select_target(group_id) {
+                } else if let Some(target) = self.select_target(group_id, Some(source)) {
                     self.move_replica(group_id, Some(source), Some(target));
                 }
             }
             while self.topology.groups[&group_id].replicas.len() < expected_count
-                && let Some(target) = self.select_target(group_id)
+                && let Some(target) = self.select_target(group_id, None)
             {
                 self.move_replica(group_id, None, Some(target));
             }
+        }
+    }
+
+    /// A move during an outage would put a second replica of some group at risk. While only some
+    /// nodes have a zone, the ring is not yet known.
+    fn may_rebalance(&self) -> bool {
+        let mut shards = self.topology.groups.range(..METADATA_GROUP_ID);
+        self.move_counts.len() == self.ring.len()
+            && self.ring.keys().map(|id| self.topology.get_zone(*id).is_some()).all_equal()
+            && shards.all(|(id, _)| self.list_unusable_replicas(*id).is_empty())
+    }
+
+    /// Removes or moves one replica of the metadata group that shares its zone with another.
+    fn spread_metadata_group(&mut self) {
+        let assignment = &self.topology.groups[&METADATA_GROUP_ID];
+        let Assignment { replicas, default_leader, moving_since: None, .. } = assignment else {
+            return;
+        };
+        let sources =
+            replicas.iter().copied().filter(|id| self.topology.has_zone_peer(*id, replicas));
+        let Some(source) = sources.max_by_key(|id| Some(*id) != *default_leader) else { return };
+        let mut targets = self.move_counts.keys().copied();
+        if replicas.len() > self.get_expected_replica_count(METADATA_GROUP_ID) {
+            self.move_replica(METADATA_GROUP_ID, Some(source), None);
+        } else if let Some(target) = targets.find(|id| self.may_replace(replicas, None, *id)) {
+            self.move_replica(METADATA_GROUP_ID, Some(source), Some(target));
         }
     }
 
@@ -245,18 +287,15 @@ impl<'a> Planner<'a> {
     fn align_shards(&mut self) {
         let shard_ids =
             Vec::from_iter(self.topology.groups.range(..METADATA_GROUP_ID).map(|(id, _)| *id));
-        // A move during an outage would put a second replica of some group at risk.
-        if self.move_counts.len() < self.ring.len()
-            || shard_ids.iter().any(|id| !self.list_unusable_replicas(*id).is_empty())
-        {
-            return;
-        }
         for shard_id in shard_ids {
             let assignment = &self.topology.groups[&shard_id];
-            let mut replicas = assignment.replicas.iter().copied();
+            let is_intended = |node_id: &NodeId| self.is_intended_host(shard_id, *node_id);
+            let mut sources = assignment.replicas.iter().copied().filter(|id| !is_intended(id));
+            let select_move = |source| {
+                Some((source, self.select_target(shard_id, Some(source)).filter(is_intended)?))
+            };
             if assignment.moving_since.is_none()
-                && let Some(source) = replicas.find(|id| !self.is_intended_host(shard_id, *id))
-                && let Some(target) = self.select_target(shard_id)
+                && let Some((source, target)) = sources.find_map(select_move)
             {
                 self.move_replica(shard_id, Some(source), Some(target));
             }

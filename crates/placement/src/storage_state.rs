@@ -168,7 +168,7 @@ mod tests {
     fn build_topology() -> Topology {
         let build_address = |id| {
             let (name, peer_address, device_address) = Default::default();
-            NodeAddress { id, name, peer_address, device_address }
+            NodeAddress { id, name, peer_address, device_address, zone: None }
         };
         Topology::build_initial(&[1, 2, 3].map(build_address), 1).unwrap()
     }

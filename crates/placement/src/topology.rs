@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lazypage_consensus::{GroupId, NodeId, rank_leaders};
 use lazypage_core::RecentIds;
 use lazypage_core::version2::added_field;
+use lazypage_core::zones::{MIN_ZONE_COUNT, check_zone_name, check_zones};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, RevocationState, StorageState, planner};
@@ -35,6 +36,17 @@ pub struct NodeAddress {
     pub peer_address: String,
     /// `host:port` for devices (QUIC on UDP, and HTTPS on TCP).
     pub device_address: String,
+    /// The zone of its machine. Set it for every node, or for none.
+    #[serde(default, with = "lazypage_core::version2::added_in_version4")]
+    pub zone: Option<String>,
+}
+
+impl NodeAddress {
+    /// Returns whether `other` differs at most in its zone.
+    pub(crate) fn has_same_addresses(&self, other: &Self) -> bool {
+        (&self.name, &self.peer_address, &self.device_address)
+            == (&other.name, &other.peer_address, &other.device_address)
+    }
 }
 
 /// Whether a node should hold replicas.
@@ -165,6 +177,9 @@ impl Topology {
         require(!nodes.is_empty() && (1..=MAX_SHARDS).contains(&shard_count), || {
             format!("a cluster needs a node and 1 to {MAX_SHARDS} shards, not {shard_count}")
         })?;
+        let zones =
+            Vec::from_iter(nodes.iter().map(|node| (node.name.clone(), node.zone.as_deref())));
+        check_zones("node", &zones).map_err(|error| Error::Refused(error.message))?;
         let group_ids = (0..shard_count).chain([METADATA_GROUP_ID]);
         let groups = group_ids.map(|group_id| (group_id, Assignment::default())).collect();
         let mut topology = Self { version: 1, groups, ..Default::default() };
@@ -255,7 +270,8 @@ impl Topology {
     }
 
     fn add_node(&mut self, address: NodeAddress) -> Result<(), Error> {
-        let NodeAddress { id, name, peer_address, device_address } = &address;
+        let NodeAddress { id, name, peer_address, device_address, zone } = &address;
+        check_zone_name(name, zone.as_deref()).map_err(|error| Error::Refused(error.message))?;
         [name, peer_address, device_address]
             .into_iter()
             .try_for_each(|it| check_text_length(it))?;
@@ -272,6 +288,9 @@ impl Topology {
 
     fn set_node_state(&mut self, node_id: NodeId, state: NodeState) -> Result<(), Error> {
         let active_nodes = self.list_active_nodes();
+        let domain_count = self.count_domains(&active_nodes);
+        let remaining_domain_count =
+            self.count_domains(active_nodes.iter().filter(|id| **id != node_id));
         let Some(node) = self.nodes.get_mut(&node_id) else {
             return Err(Error::Refused(format!("node {node_id} is not in the cluster")));
         };
@@ -281,6 +300,15 @@ impl Topology {
                 "without node {node_id}, fewer than {REPLICA_COUNT} nodes would be active; add a node first"
             )
         })?;
+        require(
+            !is_deactivation || remaining_domain_count >= domain_count.min(MIN_ZONE_COUNT),
+            || {
+                format!(
+                    "without node {node_id}, fewer than {MIN_ZONE_COUNT} zones would have an active node; \
+                 first add a node in its zone or in a new zone"
+                )
+            },
+        )?;
         node.state = state;
         Ok(())
     }

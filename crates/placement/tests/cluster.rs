@@ -133,6 +133,7 @@ fn build_address(id: NodeId) -> NodeAddress {
         name: format!("node{id}"),
         peer_address: format!("peer{id}"),
         device_address: String::new(),
+        zone: None,
     }
 }
 

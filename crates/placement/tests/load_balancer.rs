@@ -28,6 +28,7 @@ impl Model {
     fn new(node_count: u64, mean_utilization: f64, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let addresses = Vec::from_iter((1..=node_count).map(|id| NodeAddress {
+            zone: None,
             id,
             name: format!("node{id}"),
             peer_address: String::new(),

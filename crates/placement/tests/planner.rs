@@ -13,6 +13,7 @@ fn build_address(id: u64) -> NodeAddress {
         name: format!("node{id}"),
         peer_address: "a".into(),
         device_address: "b".into(),
+        zone: None,
     }
 }
 

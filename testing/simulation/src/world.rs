@@ -52,7 +52,7 @@ pub struct World {
 
 fn build_address(id: NodeId) -> NodeAddress {
     let name = format!("node{id}");
-    NodeAddress { id, peer_address: name.clone(), device_address: name.clone(), name }
+    NodeAddress { id, peer_address: name.clone(), device_address: name.clone(), name, zone: None }
 }
 
 /// Draws settings under which flushes, compactions, checkpoints and sweeps run all the time.

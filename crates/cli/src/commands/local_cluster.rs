@@ -1,6 +1,6 @@
 //! `cluster up`, `start`, `stop` and `down`: a cluster of real processes on loopback.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroU64, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -19,6 +19,9 @@ pub struct UpArguments {
     /// The number of shards, fixed at creation [default: 24]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=4096))]
     shards: Option<u32>,
+    /// The number of zones, at least 3. Machine N is in zone N % COUNT [default: no zones]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100))]
+    zones: Option<u32>,
     /// The first of five consecutive ports per node [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -48,6 +51,7 @@ pub fn run_up_command(directory: &Path, arguments: &UpArguments, is_json: bool) 
         let mut options = build_options()?;
         options.node_count = arguments.nodes.map_or(options.node_count, usize::from);
         options.shard_count = arguments.shards.unwrap_or(options.shard_count);
+        options.zone_count = arguments.zones.and_then(|count| NonZeroU64::new(count.into()));
         options.base_port = arguments.base_port;
         arguments.apply_tuning(&mut options.tuning);
         LocalCluster::create(directory, options)?
@@ -88,9 +92,11 @@ fn reopen_cluster(directory: &Path, arguments: &UpArguments) -> Result<LocalClus
     let deployment = cluster.get_deployment();
     let node_count = deployment.list_machines(Role::Node).count() as u32;
     let base_port = deployment.machines.first().map_or(0, |machine| machine.base_port.into());
+    let zones = BTreeSet::from_iter(deployment.machines.iter().flat_map(|machine| &machine.zone));
     for (flag, requested, saved) in [
         ("--nodes", arguments.nodes.map(u32::from), node_count),
         ("--shards", arguments.shards, deployment.shard_count),
+        ("--zones", arguments.zones, zones.len() as u32),
         ("--base-port", arguments.base_port.map(u32::from), base_port),
     ] {
         ensure!(
@@ -105,6 +111,7 @@ fn reopen_cluster(directory: &Path, arguments: &UpArguments) -> Result<LocalClus
             eprintln!("note: --retention and --lease apply to a running node after its restart");
         }
     }
+    cluster.apply_zones()?;
     cluster.write_client_config()?;
     Ok(cluster)
 }

@@ -26,7 +26,8 @@ pub struct ServeArguments {
 }
 
 pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Result<Report> {
-    let deployment = load_deployment(config_path)?;
+    let deployment = read_deployment(config_path)?;
+    deployment.check_zone_count()?;
     let machine = deployment.get_machine(arguments.machine)?;
     let has_role = |role: Role| {
         deployment.list_roles(machine).any(|it| it == role)
@@ -71,8 +72,17 @@ fn bootstrap_empty_node(config: &NodeConfig) -> Result<()> {
     lazypage_cluster::bootstrap_node(config)
 }
 
-/// Reads a cluster file, and resolves its paths.
+/// Reads a cluster file for a command that starts no server, and warns if none could start.
 pub fn load_deployment(path: &Path) -> Result<Deployment> {
+    let deployment = read_deployment(path)?;
+    if let Err(error) = deployment.check_zone_count() {
+        eprintln!("warning: `serve` refuses {}: {error}", path.display());
+    }
+    Ok(deployment)
+}
+
+/// Reads a cluster file, and resolves its paths.
+fn read_deployment(path: &Path) -> Result<Deployment> {
     Ok(Deployment::read_file(path)?.with_base_directory(&path.with_file_name("")))
 }
 
