@@ -68,6 +68,7 @@ async fn write_sample_layer() -> SampleLayer {
         time_ms: 1,
         lsn: 2,
         outcome: Outcome::Unchanged { lsn: 2, rows: Default::default() },
+        keys: Default::default(),
     };
     let flush = VolumeFlush {
         page_size: PageSize::new(512).unwrap(),

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Error, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId, script::Rows,
+    Digest, Error, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,
+    script::{Rows, StoredKeyList},
 };
 
 /// An order-independent checksum of the pages of one commit, so chunks can be summed separately.
@@ -70,4 +71,7 @@ pub struct OutcomeRecord {
     /// The head once this record is applied.
     pub lsn: Lsn,
     pub outcome: Outcome,
+    /// The keys that a commit changed.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub keys: StoredKeyList,
 }

@@ -92,7 +92,15 @@ pub enum Value {
 impl From<OutcomeRecord> for crate::OutcomeRecord {
     fn from(record: OutcomeRecord) -> Self {
         let OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome } = record;
-        Self { transaction_id, digest, device, time_ms, lsn, outcome: outcome.into() }
+        Self {
+            transaction_id,
+            digest,
+            device,
+            time_ms,
+            lsn,
+            outcome: outcome.into(),
+            keys: Default::default(),
+        }
     }
 }
 

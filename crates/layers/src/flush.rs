@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::{CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, PageSize};
+use lazypage_core::{
+    CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, PageSize, script::KeyIndex,
+};
 
 use crate::format::chain::PageBytes;
 use crate::format::records::Record;
@@ -140,6 +142,12 @@ async fn write_layer(
     for record in &records {
         writer.add_record(record).await?;
     }
+    let mut keys = KeyIndex::default();
+    for outcome in outcomes {
+        keys.add_commit(outcome.lsn, &outcome.keys.decode_list().map_err(LayerError::corrupt)?);
+        writer.record_work(1).await;
+    }
+    writer.add_keys(&keys).await?;
     for versions in sort_versions(commits).chunk_by(|older, newer| older.page == newer.page) {
         let (page, mut end) = (versions[0].page, versions.len());
         // One run of deltas at a time, so that a page with many versions takes little memory.

@@ -12,6 +12,7 @@ mod compaction;
 mod error;
 mod flush;
 mod format;
+mod keys;
 mod manifest;
 mod object;
 mod objects;

@@ -10,7 +10,7 @@ use crate::format::records::{
 };
 use crate::{CommitRecord, Layer, LayerError, LayerStore, Manifest, Result};
 
-fn iter_record_layers(manifest: &Manifest) -> impl Iterator<Item = &Layer> {
+pub(crate) fn iter_record_layers(manifest: &Manifest) -> impl Iterator<Item = &Layer> {
     manifest.get_layers().iter().rev().filter(|layer| layer.statistics.record_bytes > 0)
 }
 

@@ -27,6 +27,7 @@ impl LayerStore {
         let mut blobs = vec![layer.root];
         blobs.extend(&root.filters);
         blobs.extend(root.record_blocks.iter().map(|entry| entry.blob));
+        blobs.extend(root.key_blocks.iter().map(|entry| entry.blob));
         for entry in &root.index_blocks {
             let block: Arc<IndexBlock> = self.load_block(layer, entry.blob).await?;
             blobs.push(entry.blob);

@@ -5,10 +5,11 @@
 //! them takes few requests.
 
 use bytes::Bytes;
-use lazypage_core::{Lsn, PageIndex, PageSize};
+use lazypage_core::{Lsn, PageIndex, PageSize, script::KeyIndex};
 
 use crate::format::chain::{ChainBuilder, PageBytes, split_chain};
 use crate::format::index::IndexBlockBuilder;
+use crate::format::keys::KeyBlockBuilder;
 use crate::format::records::{BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlockBuilder};
 use crate::format::root::{Root, Truncations};
 use crate::format::{BlobRange, append_checksum};
@@ -48,6 +49,7 @@ pub(crate) struct LayerWriter<'a, 'b> {
     index_block: IndexBlockBuilder,
     record_block: RecordBlockBuilder,
     filter: OutcomeFilter,
+    key_block: KeyBlockBuilder,
     deferred: Vec<(DeferredTarget, Vec<u8>)>,
     deferred_bytes: usize,
     work_since_yield: usize,
@@ -65,6 +67,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
             index_block: IndexBlockBuilder::default(),
             record_block: RecordBlockBuilder::default(),
             filter: OutcomeFilter::default(),
+            key_block: KeyBlockBuilder::default(),
             deferred: Vec::new(),
             deferred_bytes: 0,
             work_since_yield: 0,
@@ -146,6 +149,18 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         Ok(())
     }
 
+    /// Adds the entries of `index`, which must follow those added so far.
+    pub async fn add_keys(&mut self, index: &KeyIndex) -> Result<()> {
+        for entry in index.iter_entries() {
+            self.key_block.add_range(entry.into());
+            if self.key_block.is_full() {
+                self.finish_key_block().await?;
+            }
+            self.record_work(1).await;
+        }
+        Ok(())
+    }
+
     /// Writes the remaining blocks and the root. The layer is usable once the sink has completed it.
     pub async fn finish_layer(mut self) -> Result<Layer> {
         self.finish_chain().await?;
@@ -153,6 +168,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         if self.root.filters.len() < self.root.record_blocks.len().div_ceil(BLOCKS_PER_FILTER) {
             self.finish_filter().await?;
         }
+        self.finish_key_block().await?;
         self.finish_index_block().await?;
         self.write_deferred_blobs().await?;
 
@@ -203,6 +219,14 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         entry.blob = self.write_blob(payload).await?;
         self.header.statistics.record_bytes += u64::from(entry.blob.length);
         self.root.record_blocks.push(entry);
+        Ok(())
+    }
+
+    async fn finish_key_block(&mut self) -> Result<()> {
+        let Some((payload, mut entry)) = self.key_block.take_block() else { return Ok(()) };
+        entry.blob = self.write_blob(payload).await?;
+        self.header.statistics.record_bytes += u64::from(entry.blob.length);
+        self.root.key_blocks.push(entry);
         Ok(())
     }
 

@@ -177,8 +177,12 @@ fn check_prefetch(prefetch: &Prefetch) -> Result<()> {
     check_limit("the number of scripts", script_count, MAX_SCRIPTS_PER_REQUEST)
 }
 
-/// Refuses a script above [`MAX_SCRIPT_BYTES`].
+/// Refuses a script above [`MAX_SCRIPT_BYTES`], or with too many row origins.
 pub fn check_script_size(script: &Script) -> Result<()> {
+    let queries = script.based_on.iter().flat_map(|token| &token.queries);
+    for basis in queries.flat_map(|query| &query.basis).chain(&script.basis) {
+        basis.check_size()?;
+    }
     let byte_count = count_message_bytes(script);
     check_limit("the script size in bytes", byte_count, MAX_SCRIPT_BYTES)
 }

@@ -16,6 +16,7 @@
 #![warn(missing_docs)]
 
 mod fair_queue;
+mod keys;
 mod pending_pages;
 mod recent;
 pub mod rules;
@@ -23,6 +24,7 @@ mod schedule;
 mod sequencer;
 mod types;
 
+pub use keys::PendingKeys;
 pub use pending_pages::PendingPages;
 pub use sequencer::{MAX_ADMITTED_WRITES, Sequencer};
 pub use types::*;

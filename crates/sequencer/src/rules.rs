@@ -130,6 +130,7 @@ pub fn is_final_refusal(kind: ErrorKind) -> bool {
     matches!(
         kind,
         Blocked
+            | Conflict
             | SchemaOutdated
             | LimitExceeded
             | InvalidArgument

@@ -17,12 +17,12 @@ use std::{
 
 use lazypage_core::{
     Error, Lsn, Outcome, OutcomeRecord, Result, SnapshotId, TransactionId, error,
-    script::{ReusedRowids, RowidHistory},
+    script::{KeyList, ReusedRowids, RowidHistory, StoredKeyList},
 };
 
 use crate::{
-    Disposition, Effect, Entry, Head, Notification, ReservationRequest, Step, Submission, Time,
-    Transition, Waiter, recent::RecentWrites, schedule::Schedule,
+    Disposition, Effect, Entry, Head, Notification, PendingKeys, ReservationRequest, Step,
+    Submission, Time, Transition, Waiter, recent::RecentWrites, schedule::Schedule,
 };
 
 /// The limit on the writes of one volume that are queued or pending.
@@ -44,6 +44,7 @@ pub struct Sequencer<J, W> {
     head: Head,
     /// Covers the commits up to `head`.
     rowid_history: RowidHistory,
+    keys: PendingKeys,
     /// The applied outcome count, or why the sequencer has failed.
     applied_count: Result<u64>,
     /// The snapshot at the applied outcome count, and then the one after each pending entry.
@@ -58,10 +59,11 @@ pub struct Sequencer<J, W> {
 
 impl<J, W: Waiter> Sequencer<J, W> {
     /// Starts from the applied `head`, and the rowid history at that head.
-    pub fn new(head: Head, rowid_history: RowidHistory) -> Self {
+    pub fn new(head: Head, rowid_history: RowidHistory, keys: PendingKeys) -> Self {
         Self {
             head,
             rowid_history,
+            keys,
             applied_count: Ok(head.outcome_count),
             snapshots: VecDeque::from([head.snapshot.id]),
             schedule: Schedule::new(),
@@ -82,6 +84,17 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let mut reused_rowids = self.rowid_history.find_reused_since(base_lsn);
         reused_rowids.head_lsn = Some(self.get_head().snapshot.id.lsn);
         reused_rowids
+    }
+
+    /// Returns the catalog at the head, and the key lists of the pending commits.
+    pub fn get_keys(&self) -> &PendingKeys {
+        &self.keys
+    }
+
+    /// Returns the LSN and the key list of the write `id`, if it is a pending commit.
+    pub fn find_pending_commit(&self, id: TransactionId) -> Option<(Lsn, &KeyList)> {
+        let lsn = self.recent.find_commit_lsn(id)?;
+        Some((lsn, self.keys.find_list(lsn)?))
     }
 
     /// Returns the number of applied writes, or why the sequencer has failed and must be replaced.
@@ -155,8 +168,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
         let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
         let mut changes = None;
+        let (mut key_list, mut catalog_changes) = (None, Vec::new());
         let outcome = match effect {
-            Effect::Commit { page_count, content, rowid_changes, rows } => {
+            Effect::Commit { page_count, content, rowid_changes, mut keys, rows } => {
+                catalog_changes = self.keys.assign_ids(&mut keys);
+                key_list = Some(keys);
                 changes = Some(rowid_changes);
                 snapshot.id = base.derive_next(transaction_id, page_count, content);
                 snapshot.page_count = page_count;
@@ -168,6 +184,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let (device, lsn) = (device.clone(), snapshot.id.lsn);
         let head = Head { snapshot, outcome_count: self.head.outcome_count + 1 };
         let disposition = Disposition::from(&outcome);
+        let keys = key_list.as_ref().map(StoredKeyList::encode_list).unwrap_or_default();
         Ok(Entry {
             base,
             base_outcome_count: self.head.outcome_count,
@@ -175,14 +192,22 @@ impl<J, W: Waiter> Sequencer<J, W> {
                 .submission
                 .user_version
                 .filter(|_| disposition == Disposition::Success),
-            record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome },
-            transition: Transition { head, transaction_id, disposition, rowid_changes: changes },
+            record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome, keys },
+            transition: Transition {
+                head,
+                transaction_id,
+                disposition,
+                rowid_changes: changes,
+                keys: key_list,
+                catalog_changes,
+            },
         })
     }
 
     /// Advances the head, because the shard has enqueued the entry that was just built.
     pub fn handle_proposed(&mut self, transition: Transition) {
-        let Transition { head, transaction_id, disposition, rowid_changes } = transition;
+        let Transition { head, transaction_id, disposition, rowid_changes, keys, catalog_changes } =
+            transition;
         let turn = self.turn.as_mut().expect("a write has the turn");
         assert!(!std::mem::replace(&mut turn.has_entry, true), "a turn makes one entry");
         assert_eq!(transaction_id, turn.submission.transaction_id);
@@ -194,6 +219,9 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let commit_lsn = rowid_changes.is_some().then_some(head.snapshot.id.lsn);
         if let Some(changes) = rowid_changes {
             self.rowid_history.apply_commit(head.snapshot.id.lsn, &changes);
+        }
+        if let Some(keys) = keys {
+            self.keys.push_commit(head.snapshot.id.lsn, keys, &catalog_changes);
         }
         self.recent.push_decision(transaction_id, disposition, commit_lsn, &mut self.notifications);
     }
@@ -227,6 +255,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         *applied_count += 1;
         self.snapshots.pop_front();
         assert!(*applied_count <= self.head.outcome_count, "no entry is pending");
+        self.keys.remove_applied(self.snapshots[0].lsn);
         let waiters = self.apply_waiters.remove(applied_count).into_iter().flatten();
         self.notifications.extend(waiters.map(|waiter| (waiter, Notification::Applied)));
     }

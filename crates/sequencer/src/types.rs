@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazypage_core::{
     ContentDigest, Digest, Error, Outcome, OutcomeRecord, SnapshotId, TransactionId,
-    script::{ConflictKind, RowidChanges, Rows},
+    script::{CatalogChange, ConflictKind, KeyList, RowidChanges, Rows},
     wire::SnapshotInfo,
 };
 
@@ -132,6 +132,8 @@ pub enum Effect {
         content: ContentDigest,
         /// The rowids that the commit inserts and deletes.
         rowid_changes: RowidChanges,
+        /// The changed keys, within their size limit.
+        keys: KeyList,
         /// The result of a script.
         rows: Rows,
     },
@@ -164,4 +166,8 @@ pub struct Transition {
     pub(crate) disposition: Disposition,
     /// Present for a commit.
     pub(crate) rowid_changes: Option<RowidChanges>,
+    /// Present for a commit.
+    pub(crate) keys: Option<KeyList>,
+    /// The shard must apply these with the entry.
+    pub catalog_changes: Vec<CatalogChange>,
 }

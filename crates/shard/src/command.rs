@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageDelta, PageIndex,
     PageSize, Result, SnapshotId, TransactionId, VolumeId,
-    script::RowidChanges,
+    script::{CatalogChange, RowidChanges},
     version2::{Layout, with_layout},
     wire::{NamedSnapshot, SnapshotInfo},
 };
@@ -215,6 +215,9 @@ pub(crate) struct Write {
     /// Rejects the write if it is below the volume's minimum.
     #[serde(with = "lazypage_core::version2::added_field")]
     pub user_version: Option<i32>,
+    /// Present for a commit that has a key list.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub catalog_changes: Option<Vec<CatalogChange>>,
 }
 
 /// A write, as the tail keeps it.

@@ -28,6 +28,7 @@ mod faults;
 mod format;
 mod generation;
 mod history;
+mod keys;
 mod machine;
 mod naming;
 mod ownership;

@@ -2,7 +2,8 @@
 
 use lazypage_core::{
     CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageDelta, PageIndex, SnapshotId, VolumeId,
-    script::RowidChanges, wire::SnapshotInfo,
+    script::{CatalogChange, KeyList, RowidChanges},
+    wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,8 @@ pub struct WriteProposal {
     pub record: OutcomeRecord,
     /// Absent for a final refusal or a write that changed nothing.
     pub change: Option<PageChange>,
+    /// What the key list in `record` changes in the catalog at `base`.
+    pub catalog_changes: Vec<CatalogChange>,
 }
 
 /// The pages of one commit.
@@ -60,6 +63,8 @@ pub struct PageChange {
     pub staged: Option<StagedPages>,
     /// The rowids that the commit inserts and deletes. The default means that they are unknown.
     pub rowid_changes: RowidChanges,
+    /// The changed keys. The sequencer moves them to the outcome record.
+    pub keys: KeyList,
 }
 
 /// The answer to an outcome lookup.

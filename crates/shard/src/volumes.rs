@@ -3,7 +3,6 @@
 use lazypage_core::{
     PageSize, Result, TransactionId, VolumeId,
     limits::check_name,
-    script::RowidHistory,
     wire::{VolumeInfo, VolumeRef},
 };
 use tokio::sync::watch;
@@ -24,11 +23,6 @@ impl Shard {
     /// Returns the applied head.
     pub fn get_head(&self, volume_id: VolumeId) -> Result<VolumeHead> {
         Ok(self.lock_state().get_volume(volume_id)?.head)
-    }
-
-    /// Returns the applied head, and the summary of the rowids that commits up to it have reused.
-    pub fn get_rowid_history(&self, volume_id: VolumeId) -> Result<(VolumeHead, RowidHistory)> {
-        self.lock_state().get_volume(volume_id).map(|it| (it.head, it.rowid_history.clone()))
     }
 
     /// Watches the applied head. The channel closes when the volume is deleted.

@@ -67,6 +67,7 @@ impl Shard {
             user_version,
             mut record,
             change,
+            catalog_changes,
         } = proposal;
         let (unflushed_bytes, table) = {
             let state = self.lock_state();
@@ -114,6 +115,7 @@ impl Shard {
             base,
             base_outcome_count,
             periods,
+            catalog_changes: commit.is_some().then_some(catalog_changes),
             entry: TailEntry { record, commit },
             user_version,
             rowid_changes,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lazypage_core::{Lsn, PageIndex};
 use roaring::RoaringBitmap;
 
-use super::Retention;
+use super::{Retention, merge_keys::merge_keys};
 use crate::format::chain::{MAX_CHAIN_LENGTH, decode_chain};
 use crate::format::index::IndexBlock;
 use crate::format::records::{Record, RecordBlock};
@@ -59,6 +59,7 @@ pub(super) async fn merge_layers(
             }
         }
     }
+    merge_keys(store, &mut writer, &inputs, retention.get_record_floor()).await?;
     merge_versions(store, &mut writer, &inputs, &truncations, retention).await?;
     writer.finish_layer().await
 }
@@ -70,7 +71,7 @@ fn is_needed(record: &Record, retention: &Retention) -> bool {
 }
 
 /// Decodes a block without evicting the decoded blocks that readers use.
-async fn load_uncached<T: Metadata>(
+pub(super) async fn load_uncached<T: Metadata>(
     store: &LayerStore,
     layer: &Layer,
     blob: BlobRange,

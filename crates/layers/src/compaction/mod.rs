@@ -2,6 +2,7 @@
 //! objects. The caller logs the replacements, and deletes objects that nothing references.
 
 mod merge;
+mod merge_keys;
 mod plan;
 mod relocate;
 mod retention;

@@ -5,6 +5,7 @@
 
 pub(crate) mod chain;
 pub(crate) mod index;
+pub(crate) mod keys;
 pub(crate) mod records;
 pub(crate) mod root;
 #[cfg(test)]

@@ -26,6 +26,7 @@ pub struct CommitRecord {
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(from = "StoredRecord<OutcomeRecord>")]
+#[allow(clippy::large_enum_variant, reason = "at least half of all records are outcomes")]
 pub(crate) enum Record {
     Commit(CommitRecord),
     Outcome(OutcomeRecord),

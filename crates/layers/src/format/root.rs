@@ -5,9 +5,13 @@ use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
 use super::index::IndexBlockEntry;
+use super::keys::KeyBlockEntry;
 use super::records::{BLOCKS_PER_FILTER, RecordBlockEntry};
 use super::{BlobRange, FORMAT_VERSION, Metadata, encode_value, take_value};
 use crate::{LayerError, Result};
+
+/// The first format version whose layers have key blocks.
+const FIRST_KEY_VERSION: u8 = 4;
 
 /// A range tombstone: a zero version at `lsn` of each of `pages`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -65,11 +69,14 @@ pub(crate) struct Root {
     pub record_blocks: Vec<RecordBlockEntry>,
     /// One filter for every [`BLOCKS_PER_FILTER`] record blocks.
     pub filters: Vec<BlobRange>,
+    /// Encoded after the other fields, from [`FIRST_KEY_VERSION`] on.
+    #[serde(skip)]
+    pub key_blocks: Vec<KeyBlockEntry>,
 }
 
 impl Root {
     pub fn encode_payload(&self) -> Vec<u8> {
-        encode_value(&(FORMAT_VERSION, self))
+        encode_value(&(FORMAT_VERSION, self, &self.key_blocks))
     }
 
     /// Returns whether the layer wrote or truncated `page`.
@@ -95,8 +102,12 @@ impl Metadata for Root {
         if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(LayerError::UnsupportedVersion { found, supported: FORMAT_VERSION });
         }
-        let root: Self = take_value(&mut payload)?;
+        let mut root: Self = take_value(&mut payload)?;
+        if found >= FIRST_KEY_VERSION {
+            root.key_blocks = take_value(&mut payload)?;
+        }
         if !payload.is_empty()
+            || !root.key_blocks.iter().flat_map(|block| [block.first, block.last]).is_sorted()
             || root.filters.len() != root.record_blocks.len().div_ceil(BLOCKS_PER_FILTER)
         {
             return Err(LayerError::corrupt("malformed layer root"));
@@ -111,5 +122,6 @@ impl Metadata for Root {
             + size_of_val(&self.index_blocks[..])
             + size_of_val(&self.record_blocks[..])
             + size_of_val(&self.filters[..])
+            + size_of_val(&self.key_blocks[..])
     }
 }

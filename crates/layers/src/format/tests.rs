@@ -20,6 +20,7 @@ fn generate_mutations() -> impl Strategy<Value = Mutations> {
 
 /// Runs every decoder, and lookups in what it accepts. None may panic.
 fn run_decoders(payload: &[u8]) {
+    let _ = super::keys::KeyBlock::decode_payload(payload);
     if let Ok(root) = Root::decode_payload(payload) {
         root.find_index_block(3, 5);
         root.truncations.find_previous(3, 5);
@@ -135,6 +136,7 @@ proptest! {
     ) {
         let truncation = Truncation { lsn: 4, pages: truncated.into_iter().collect() };
         let root = Root {
+key_blocks: vec![Default::default()],
             pages: pages.into_iter().collect(),
             truncations: Truncations::new(vec![truncation]),
             index_blocks: vec![Default::default(); 3],

@@ -57,6 +57,7 @@ pub fn create_outcome(commit: &CommitRecord) -> OutcomeRecord {
         time_ms: commit.lsn * 10,
         lsn: commit.lsn,
         outcome: Outcome::Committed { snapshot, rows: Default::default() },
+        keys: Default::default(),
     }
 }
 

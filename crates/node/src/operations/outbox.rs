@@ -17,7 +17,10 @@ use super::{
     staged_script::{assemble_script, release_values_after},
     write::{Intent, Writer},
 };
-use crate::{request::check_script_size, sequencer::Decision};
+use crate::{
+    request::check_script_size,
+    sequencer::{Decision, WriteView},
+};
 
 /// While later writes of an exchange wait, the outcomes of one interval share a datagram.
 const OUTCOME_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,8 +42,10 @@ pub struct LoadedWrite {
 pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
     let Write { reference, digest, after, requires, body } = write;
     let mut value_digests = Vec::new();
-    let base_lsn = reference.created_lsn.unwrap_or(0);
-    let create_intent = |script| Intent::Script { script: Arc::new(script), base_lsn };
+    let create_intent = |script| Intent::Script {
+        script: Arc::new(script),
+        view: WriteView::new(reference.created_lsn, &requires),
+    };
     let intent = match body {
         WriteBody::Pages(commit) => Intent::Pages(Box::new(commit)),
         WriteBody::Script(script) => {

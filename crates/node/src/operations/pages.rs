@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, PageContent, PageIndex, PageSize, Result, TransactionId, bail,
     limits::{MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit},
+    script::KeyCoverage,
     wire::{PageCommit, SnapshotInfo},
 };
 use lazypage_shard::{PageChange, Shard};
@@ -31,6 +32,11 @@ pub async fn prepare_pages(
     let (mut change, uncompressed) =
         if commit.pages.len() > MAX_ASYNC_PAGES { run_blocking(decode).await? } else { decode()? };
     (change.page_count, change.rowid_changes) = (page_count, commit.rowid_changes.clone());
+    change.keys = commit.keys.clone();
+    change.keys.limit_size();
+    if matches!(change.keys.coverage, KeyCoverage::Restore { .. }) {
+        bail!(InvalidArgument, "the key list of a page commit has the coverage of a restore");
+    }
 
     if chunk_count > 0 {
         let staged =

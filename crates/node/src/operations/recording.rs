@@ -15,7 +15,10 @@ use super::{
     outbox::{Decisions, LoadedWrite},
     write::{Intent, Writer},
 };
-use crate::{sandbox::SqlSession, sequencer::Decision};
+use crate::{
+    sandbox::SqlSession,
+    sequencer::{Decision, WriteView},
+};
 
 /// A script with its expectations. The error is final.
 pub type Recording = Result<Box<Script>>;
@@ -153,8 +156,10 @@ pub async fn record_writes(
                         .iter()
                         .filter(|(_, it)| recorded.write_set.depends_on(&it.write_set));
                     write.requires.extend(required.map(|(reference, _)| *reference));
-                    let base_lsn = write.reference.created_lsn.unwrap_or(0).min(base.lsn);
-                    Intent::Script { script: Arc::new(recorded.to_wire()), base_lsn }
+                    let view_lsn =
+                        write.reference.created_lsn.map_or(base.lsn, |lsn| lsn.min(base.lsn));
+                    let view = WriteView::new(Some(view_lsn), &write.requires);
+                    Intent::Script { script: Arc::new(recorded.to_wire()), view }
                 }
                 Err(error) => Intent::Refused(error.clone()),
             };

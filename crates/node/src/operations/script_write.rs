@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazypage_core::{
     Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
     error, script::Script, wire::Chunk,
@@ -25,13 +25,15 @@ use lazypage_shard::{PageChange, SnapshotView};
 use super::write::Writer;
 use crate::{
     blocking::run_blocking,
-    sandbox::{Changes, Interruption, PageList, Priority, ScriptOutput, SqlSession},
-    sequencer::{Action, ScriptRun, Turn, TurnResult},
+    sandbox::{Changes, Interruption, PageList, Priority, ScriptOutput, ScriptResult, SqlSession},
+    sequencer::{Action, RowCheck, ScriptRun, Turn, TurnResult, UncheckedRun, Verdict, WriteView},
 };
 
 /// After this many warm-ups a script goes to a worker, so that it finishes even if its pages do not
 /// fit the cache together.
 const MAX_WARM_UP_COUNT: u32 = 8;
+/// The runs of a script in a worker that may each find another row rewritten or replaced.
+const MAX_ROW_CHECK_COUNT: u32 = 8;
 /// How long a script first keeps its worker while a reservation delays it. The time doubles up to
 /// the maximum, which exceeds a device's reservation, so that a series of those cannot starve it.
 const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
@@ -65,7 +67,7 @@ impl Writer<'_> {
         &self,
         submission: Submission,
         script: Arc<Script>,
-        base_lsn: Lsn,
+        view: &WriteView,
         required_lsn: Option<Lsn>,
     ) -> Result<TurnResult> {
         let access = self.context.claims.access;
@@ -77,7 +79,9 @@ impl Writer<'_> {
             sandbox: is_migration.then_some(MIGRATION_SANDBOX),
             ..RunMode::Verify.into()
         };
-        let run = Arc::new(ScriptRun { script, options, base_lsn, required_lsn });
+        let row_check = RowCheck::new(script.clone(), view);
+        let base_lsn = view.created_lsn.unwrap_or(0);
+        let run = Arc::new(ScriptRun { script, options, row_check, base_lsn, required_lsn });
         if let Some(turn_result) = self.submit_inline(&submission, &run).await? {
             return Ok(turn_result);
         }
@@ -119,6 +123,16 @@ impl Writer<'_> {
                     }
                 }
                 TurnResult::Interrupted(interruption, _) => return Err(interruption.into()),
+                TurnResult::RunAgain => {}
+                TurnResult::NeedsRowCheck(mut unchecked) => {
+                    let verdict = self.check_rows(run, &mut unchecked).await?;
+                    // Any other result needs a run on the head, whose lookup is now cached.
+                    if let (Verdict::Confirmed, Err(error)) = (verdict, unchecked.result) {
+                        penalties.record_complete_run(owner, &run.script, Instant::now());
+                        let refusal = Action::Refuse(error);
+                        return self.submit_action(submission.clone(), refusal).await.map(Some);
+                    }
+                }
                 turn_result => {
                     penalties.record_complete_run(owner, &run.script, Instant::now());
                     return Ok(Some(turn_result));
@@ -126,6 +140,34 @@ impl Writer<'_> {
             }
         }
         Ok(None)
+    }
+
+    async fn check_rows(&self, run: &ScriptRun, unchecked: &mut UncheckedRun) -> Result<Verdict> {
+        let check = run.row_check.check_run(&self.sequencer, unchecked).boxed();
+        self.context.wait_with_progress(check, || true).await
+    }
+
+    /// Runs the script in the worker of `session`, until it has assumed no wrong fate of a row.
+    async fn run_with_row_check(
+        &self,
+        session: &mut SqlSession<'_>,
+        run: &ScriptRun,
+        priority: Priority,
+    ) -> Result<ScriptResult, Interruption> {
+        for _ in 0..MAX_ROW_CHECK_COUNT {
+            let options = self.sequencer.complete_options(run);
+            let mut unchecked = UncheckedRun {
+                result: session.run_in_worker(&run.script, &options, priority).await?,
+                requested_rowids: session.take_requested_rowids(),
+                lsn: session.get_info().id.lsn,
+            };
+            if self.check_rows(run, &mut unchecked).await? == Verdict::Confirmed {
+                return Ok(unchecked.result);
+            }
+        }
+        let message =
+            format!("other commits replaced rows of the script during {MAX_ROW_CHECK_COUNT} runs");
+        Err(Error::new(ErrorKind::Unavailable, message).into())
     }
 
     /// Brings the page `missed_index` into memory, and the others that the script is likely to read.
@@ -216,10 +258,9 @@ impl Writer<'_> {
             session.lease_worker().await?;
             self.context.node.sequencers.postpone_balancing(self.context.shard);
             session.replace_view(self.open_decided_head().await?);
-            let options = self.sequencer.complete_options(run);
             let first_run = tokio::select! {
                 biased;
-                output = session.run_in_worker(&run.script, &options, Priority::Low) => output,
+                output = self.run_with_row_check(&mut session, run, Priority::Low) => output,
                 error = self.wait_for_leader_change() => return Err(error),
             };
             result = match first_run {
@@ -272,8 +313,7 @@ impl Writer<'_> {
                 if session.get_info().id != turn.head.snapshot.id {
                     bail!(Unavailable, "the leader of volume {} changed", self.volume_id);
                 }
-                let options = self.sequencer.complete_options(run);
-                session.run_in_worker(&run.script, &options, Priority::Normal).await?
+                self.run_with_row_check(&mut session, run, Priority::Normal).await?
             }
         };
         let decision = match result {
@@ -299,7 +339,7 @@ impl Writer<'_> {
         &self,
         turn: &Turn,
         session: &mut SqlSession<'_>,
-        Changes { page_count, pages, rowid_changes, .. }: Changes,
+        Changes { page_count, pages, rowid_changes, keys, .. }: Changes,
         has_stored_chunk: &AtomicBool,
     ) -> Result<PageChange> {
         let (shard, volume_id) = (self.context.shard, self.volume_id);
@@ -340,6 +380,7 @@ impl Writer<'_> {
             page_count,
             content,
             rowid_changes,
+            keys,
             staged: Some(staged),
             ..PageChange::default()
         })

@@ -10,7 +10,7 @@ use std::sync::{
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes, error,
-    script::Script,
+    script::{Conflict, Script},
     wire::{PageCommit, WriteRef},
 };
 use lazypage_sequencer::{
@@ -22,15 +22,16 @@ use lazypage_sequencer::{
 use lazypage_shard::VolumeHead;
 
 use super::{Context, pages::prepare_pages};
-use crate::sequencer::{Action, Decision, PreparedPages, Sequencer, TurnResult};
+use crate::sequencer::{
+    Action, Decision, PreparedPages, Sequencer, TurnResult, WriteView, find_token_conflict,
+};
 
 /// What a write asks for.
 pub enum Intent {
     Pages(Box<PageCommit>),
-    /// `base_lsn` is at or below the snapshot on which the expectations were recorded.
     Script {
         script: Arc<Script>,
-        base_lsn: Lsn,
+        view: WriteView,
     },
     Restore {
         to_lsn: Lsn,
@@ -134,8 +135,8 @@ impl<'a> Writer<'a> {
                     }
                     self.submit_action(submission, Action::Refuse(error)).await
                 }
-                Intent::Script { script, base_lsn } => {
-                    self.submit_script(submission, script.clone(), *base_lsn, required_lsn).await
+                Intent::Script { script, view } => {
+                    self.submit_script(submission, script.clone(), view, required_lsn).await
                 }
                 Intent::Refused(error) => {
                     self.submit_action(submission, Action::Refuse(error.clone())).await
@@ -168,7 +169,10 @@ impl<'a> Writer<'a> {
                     // If it was decided here, its record may precede its stated creation.
                     reference.is_supplied |= self.sequencer.find_decision(reference.id).is_some();
                 }
-                TurnResult::Interrupted(..) | TurnResult::Turn(_) => {
+                TurnResult::Interrupted(..)
+                | TurnResult::NeedsRowCheck(_)
+                | TurnResult::RunAgain
+                | TurnResult::Turn(_) => {
                     unreachable!("scripts handle these")
                 }
             }
@@ -257,6 +261,21 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// Fails with `Conflict` if a row of the read token of `commit` is replaced.
+    async fn check_token_rows(&self, commit: &PageCommit) -> Result<()> {
+        let mut bases = Vec::new();
+        for (index, basis) in &commit.token_bases {
+            basis.check_size()?;
+            bases.push((*index, basis));
+        }
+        match find_token_conflict(&self.sequencer, bases).await? {
+            Some(conflict) => {
+                Err(Conflict { checked_lsn: Some(commit.base_lsn), ..conflict }.into())
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Returns `None` if the head moved meanwhile, so that the write must be looked up again.
     async fn prepare_commit(
         &self,
@@ -288,7 +307,10 @@ impl<'a> Writer<'a> {
                 let change = shard.prepare_restore(self.volume_id, reference.id, *to_lsn, base_lsn);
                 change.await.and_then(|change| PreparedPages::from_change(base, change))
             }
-            Intent::Pages(commit) => prepare_pages(self.context, base, reference.id, commit).await,
+            Intent::Pages(commit) => {
+                self.check_token_rows(commit).await?;
+                prepare_pages(self.context, base, reference.id, commit).await
+            }
             _ => unreachable!("other intents have no base"),
         };
         // A duplicate of this write may have committed, which expires its base and its chunks.

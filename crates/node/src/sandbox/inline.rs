@@ -175,12 +175,14 @@ impl InlineRunner {
         let (mut interruption, mut all_indexes, mut sent_bytes) = (None, Vec::new(), 0);
         let mut sent_pages = PageList::new();
         let result = loop {
-            let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(&message)
+            let Some(WorkerMessage { read_indexes, requested_rowids, event }) =
+                worker.exchange_message(&message)
             else {
                 self.cpu_time = if worker.was_killed() { Duration::ZERO } else { FATAL_CPU_TIME };
                 return Err(Interruption::LimitReached);
             };
             interruption = interruption.or(pages.trace_pages(&read_indexes).err());
+            pages.requested_rowids = requested_rowids;
             all_indexes.extend_from_slice(&read_indexes);
             let index = match event {
                 WorkerEvent::PageMiss(index) => index,

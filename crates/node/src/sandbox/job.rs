@@ -74,20 +74,22 @@ pub async fn run_job(
     let worker = lease.get_worker()?;
     let mut interruption = None;
     let result = loop {
-        let WorkerMessage { read_indexes, event } = match worker.exchange_message(message).await? {
-            Ok(reply) => reply,
-            Err(exceeded) => {
-                let limit = match exceeded {
-                    ExceededLimit::CpuTime => {
-                        format!("max_cpu_time of {:.1?}", limits.max_cpu_time)
-                    }
-                    ExceededLimit::Memory => "max_memory_bytes, or its worker's stack".into(),
-                };
-                let error = error!(LimitExceeded, "the transaction exceeds {limit}");
-                return interruption.map_or(Ok(Err(error)), Err);
-            }
-        };
+        let WorkerMessage { read_indexes, requested_rowids, event } =
+            match worker.exchange_message(message).await? {
+                Ok(reply) => reply,
+                Err(exceeded) => {
+                    let limit = match exceeded {
+                        ExceededLimit::CpuTime => {
+                            format!("max_cpu_time of {:.1?}", limits.max_cpu_time)
+                        }
+                        ExceededLimit::Memory => "max_memory_bytes, or its worker's stack".into(),
+                    };
+                    let error = error!(LimitExceeded, "the transaction exceeds {limit}");
+                    return interruption.map_or(Ok(Err(error)), Err);
+                }
+            };
         interruption = interruption.or(shared.0.lock().trace_pages(&read_indexes).err());
+        shared.0.lock().requested_rowids = requested_rowids;
         let index = match event {
             WorkerEvent::PageMiss(index) => index,
             WorkerEvent::Finished(result) => break result,

@@ -23,7 +23,7 @@ mod worker_process;
 use bytes::Bytes;
 use lazypage_core::{
     PageIndex, Result,
-    script::{ReadToken, RowidChanges, Rows, Script},
+    script::{KeyList, ReadToken, RowidChanges, Rows, Script},
     wire::StatementRows,
 };
 
@@ -63,6 +63,7 @@ pub struct Changes {
     /// Whether [`SqlSession::read_more_pages`] has further pages.
     pub has_more: bool,
     pub rowid_changes: RowidChanges,
+    pub keys: KeyList,
 }
 
 /// The result of a script that has run. The error is its own, and so is final on that snapshot.

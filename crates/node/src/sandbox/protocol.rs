@@ -4,7 +4,10 @@
 
 use std::{borrow::Cow, io::Read, time::Duration};
 
-use lazypage_core::{CompressedPage, PageIndex, PageSize, Result, VolumeId, error, script::Script};
+use lazypage_core::{
+    CompressedPage, PageIndex, PageSize, Result, VolumeId, error,
+    script::{Script, TableRowids},
+};
 use lazypage_script::{ContentVersion, RunOptions};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -66,6 +69,8 @@ pub enum NodeMessage<'a> {
 pub struct WorkerMessage {
     /// The pages that the script has read for the first time since the previous message.
     pub read_indexes: Vec<PageIndex>,
+    /// At the end of a script: the rowids whose assumed fates it has asked about.
+    pub requested_rowids: TableRowids,
     pub event: WorkerEvent,
 }
 

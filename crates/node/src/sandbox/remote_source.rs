@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail};
+use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail, script::RowFates};
 use lazypage_script::{PageSource, SourceSnapshot};
 use parking_lot::Mutex;
 
@@ -28,6 +28,8 @@ pub struct Channel {
     socket: BufReader<UnixStream>,
     /// For the next message.
     read_indexes: Vec<PageIndex>,
+    /// Those of the running job.
+    row_fates: Option<RowFates>,
 }
 
 impl Channel {
@@ -35,12 +37,16 @@ impl Channel {
         Self {
             socket: BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket),
             read_indexes: Vec::new(),
+            row_fates: None,
         }
     }
 
     pub fn send_event(&mut self, event: WorkerEvent) -> Result<()> {
         let read_indexes = std::mem::take(&mut self.read_indexes);
-        let message = encode_message(&WorkerMessage { read_indexes, event })?;
+        let finished_fates = self.row_fates.take_if(|_| !matches!(event, WorkerEvent::PageMiss(_)));
+        let requested_rowids =
+            finished_fates.map(|fates| fates.take_requested_rowids()).unwrap_or_default();
+        let message = encode_message(&WorkerMessage { read_indexes, requested_rowids, event })?;
         Ok(self.socket.get_mut().write_all(&message)?)
     }
 
@@ -67,6 +73,7 @@ impl RemoteSource {
         job: &Job<'_>,
         initial_pages: Vec<(PageIndex, CompressedPage)>,
     ) -> Self {
+        channel.lock().row_fates = Some(job.options.row_fates.clone());
         Self {
             channel,
             page_size: job.page_size,

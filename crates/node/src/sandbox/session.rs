@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use lazypage_core::{
-    ErrorKind, PageIndex, Result, bail, limits::check_limit, script::Script, wire::SnapshotInfo,
+    ErrorKind, PageIndex, Result, bail,
+    limits::check_limit,
+    script::{Script, TableRowids},
+    wire::SnapshotInfo,
 };
 use lazypage_script::RunOptions;
 use lazypage_shard::SnapshotView;
@@ -73,6 +76,11 @@ impl<'a> SqlSession<'a> {
     /// Starts or ends a trace, and returns the previous one.
     pub fn replace_trace(&mut self, trace: Option<Trace>) -> Option<Trace> {
         std::mem::replace(&mut self.runner.lock_pages().trace, trace)
+    }
+
+    /// Returns the rowids whose assumed fates the last script has asked about.
+    pub fn take_requested_rowids(&mut self) -> TableRowids {
+        std::mem::take(&mut self.runner.lock_pages().requested_rowids)
     }
 
     /// Sets whether the following traced scripts are pinned.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use lazypage_core::{PageIndex, PageSet, Result, wire::SnapshotInfo};
+use lazypage_core::{PageIndex, PageSet, Result, script::TableRowids, wire::SnapshotInfo};
 use lazypage_script::SourceSnapshot;
 use lazypage_sequencer::PendingPages;
 use lazypage_shard::SnapshotView;
@@ -39,13 +39,16 @@ pub struct Pages {
     /// Pages of `view` that were missed. They stay here even if the shared cache evicts them.
     pub fetched: HashMap<PageIndex, Bytes>,
     pub trace: Option<Trace>,
+    /// The rowids whose assumed fates the last script has asked about.
+    pub requested_rowids: TableRowids,
 }
 
 impl Pages {
     pub fn new(view: SnapshotView) -> Self {
-        let (info, (overlay, fetched, trace)) = (view.get_info(), Default::default());
+        let (info, (overlay, fetched, trace, requested_rowids)) =
+            (view.get_info(), Default::default());
         let (snapshot, applied_page_count) = (describe_snapshot(&info), info.page_count);
-        Self { view, snapshot, overlay, applied_page_count, fetched, trace }
+        Self { view, snapshot, overlay, applied_page_count, fetched, trace, requested_rowids }
     }
 
     /// Returns whether the page at `index` comes from `view`.

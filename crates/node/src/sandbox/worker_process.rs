@@ -91,8 +91,14 @@ pub fn convert_execution(
         let indexes = Vec::from_iter(pages.get_indexes().iter()).into_iter();
         let mut remaining = UnsentPages { pages, indexes };
         let (pages, has_more) = (remaining.take_batch()?, remaining.indexes.len() > 0);
-        changes =
-            Some(Changes { page_count, pages, has_more, rowid_changes: execution.rowid_changes });
+        execution.keys.limit_size();
+        changes = Some(Changes {
+            page_count,
+            pages,
+            has_more,
+            rowid_changes: execution.rowid_changes,
+            keys: execution.keys,
+        });
         *unsent = has_more.then_some(remaining);
     }
     let read = execution.read_token.map(|token| {

@@ -5,6 +5,8 @@
 //! handed to the request. After any rejected entry the sequencer is replaced, with its pending pages.
 
 mod registry;
+mod row_check;
+mod row_lookup;
 mod turn;
 
 use std::{
@@ -28,6 +30,7 @@ use tokio::sync::oneshot;
 
 pub use self::{
     registry::Sequencers,
+    row_check::{RowCheck, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
 use crate::sandbox::InlineRunner;
@@ -204,7 +207,11 @@ impl Sequencer {
             _ => run.base_lsn,
         };
         let reused_rowids = self.machine.lock().find_reused_rowids(base_lsn);
-        RunOptions { reused_rowids, ..run.options.clone() }
+        RunOptions {
+            reused_rowids,
+            row_fates: run.row_check.create_fates(self),
+            ..run.options.clone()
+        }
     }
 
     /// Returns the head's LSN if the head is the snapshot `base_lsn` with exactly `ids` applied.

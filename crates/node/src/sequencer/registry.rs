@@ -7,7 +7,7 @@ use std::{
 };
 
 use lazypage_core::{Result, VolumeId, bail};
-use lazypage_sequencer::Head;
+use lazypage_sequencer::{Head, PendingKeys};
 use lazypage_shard::{Shard, VolumeHead};
 use parking_lot::Mutex;
 
@@ -49,9 +49,10 @@ impl Sequencers {
             entry.used_at = used_at;
             return Ok(entry.sequencer.clone());
         }
-        let (VolumeHead { snapshot, outcome_count, .. }, rowid_history) =
-            shard.get_rowid_history(volume_id)?;
-        let machine = Machine::new(Head { snapshot, outcome_count }, rowid_history);
+        let (VolumeHead { snapshot, outcome_count, .. }, catalog, rowid_history) =
+            shard.get_key_catalog(volume_id)?;
+        let keys = PendingKeys::new(catalog, rowid_history.clone());
+        let machine = Machine::new(Head { snapshot, outcome_count }, rowid_history, keys);
         let sequencer = Sequencer::start(shard, status.term, machine, shard.open_head(volume_id)?);
         let entry = Entry {
             sequencer: sequencer.clone(),

@@ -15,7 +15,7 @@ use lazypage_script::RunOptions;
 use lazypage_sequencer::{Effect, Entry, Head, rules::check_base};
 use lazypage_shard::{PageChange, WriteProposal};
 
-use super::Sequencer;
+use super::{RowCheck, Sequencer, UncheckedRun, Verdict};
 use crate::sandbox::{Changes, Interruption, PageList, ScriptResult, describe_snapshot};
 
 /// The turn waits for the log while pending commits hold more uncompressed bytes than this.
@@ -50,6 +50,7 @@ impl PreparedPages {
 pub struct ScriptRun {
     pub script: Arc<Script>,
     pub options: RunOptions,
+    pub row_check: RowCheck,
     /// At or below the snapshot on which the script's expectations were recorded.
     pub base_lsn: Lsn,
     /// The script has no expectations yet, and so may run only on this snapshot.
@@ -88,6 +89,10 @@ pub enum TurnResult {
     },
     /// The inline run has no result. It took this much CPU time.
     Interrupted(Interruption, Duration),
+    /// The inline run is not decided, because its row check needs a layer or names a conflict's rows.
+    NeedsRowCheck(Box<UncheckedRun>),
+    /// The inline run assumed a wrong fate of a row.
+    RunAgain,
     /// The head is not the `required_lsn` of the script, or the script needs a worker.
     NeedsRecording,
     /// The answer to [`Action::TakeTurn`].
@@ -130,8 +135,13 @@ impl Turn {
                 }
             }
         };
-        self.will_return =
-            matches!(turn_result, Ok(TurnResult::Interrupted(..) | TurnResult::NeedsRecording));
+        self.will_return = matches!(
+            turn_result,
+            Ok(TurnResult::Interrupted(..)
+                | TurnResult::NeedsRowCheck(_)
+                | TurnResult::RunAgain
+                | TurnResult::NeedsRecording)
+        );
         self.finish();
         turn_result
     }
@@ -164,8 +174,24 @@ impl Turn {
             Ok(result) => result,
             Err(interruption) => return Ok(TurnResult::Interrupted(interruption, runner.cpu_time)),
         };
+        let requested_rowids = std::mem::take(&mut runner.lock_pages().requested_rowids);
         drop(runner);
-        let decision = self.propose_loaded_result(result)?;
+        let mut unchecked =
+            UncheckedRun { result, requested_rowids, lsn: self.head.snapshot.id.lsn };
+        if run.row_check.needs_check(&unchecked) {
+            let verdict = match unchecked.is_conflict() {
+                true => None,
+                false => {
+                    run.row_check.check_run(self.get_sequencer(), &mut unchecked).now_or_never()
+                }
+            };
+            match verdict.transpose()? {
+                Some(Verdict::Confirmed) => {}
+                Some(Verdict::RunAgain) => return Ok(TurnResult::RunAgain),
+                None => return Ok(TurnResult::NeedsRowCheck(Box::new(unchecked))),
+            }
+        }
+        let decision = self.propose_loaded_result(unchecked.result)?;
         if matches!(decision.outcome, Outcome::Committed { .. }) {
             let version = describe_snapshot(&self.head.snapshot).version;
             self.get_sequencer().runner.lock().confirm_changes(version);
@@ -184,12 +210,13 @@ impl Turn {
             Ok(output) => output,
             Err(error) => return self.propose_entry(Effect::Refusal(error), None),
         };
-        let Some(Changes { page_count, pages, has_more, rowid_changes }) = output.changes else {
+        let Some(Changes { page_count, pages, has_more, rowid_changes, keys }) = output.changes
+        else {
             return self.propose_entry(Effect::Unchanged(output.rows), None);
         };
         assert!(!has_more, "a large change is staged");
         let change = self.encode_pages(page_count, &pages);
-        let change = PageChange { rowid_changes, uncompressed: pages.clone(), ..change };
+        let change = PageChange { rowid_changes, keys, uncompressed: pages.clone(), ..change };
         self.propose_commit(change, pages, output.rows)
     }
 
@@ -226,7 +253,7 @@ impl Turn {
     /// Proposes `change`, which is built on the head. `uncompressed` are its pages that are not staged.
     pub fn propose_commit(
         &mut self,
-        change: PageChange,
+        mut change: PageChange,
         uncompressed: PageList,
         rows: Rows,
     ) -> Result<Decision> {
@@ -235,8 +262,9 @@ impl Turn {
         let is_representable =
             change.staged.is_none() && page_count >= self.head.snapshot.page_count;
         let rowid_changes = change.rowid_changes.clone();
+        let keys = std::mem::take(&mut change.keys);
         let decision = self.propose_entry(
-            Effect::Commit { page_count, content, rowid_changes, rows },
+            Effect::Commit { page_count, content, rowid_changes, keys, rows },
             Some(change),
         )?;
         let sequencer = self.get_sequencer();
@@ -271,6 +299,7 @@ impl Turn {
                 user_version,
                 record,
                 change,
+                catalog_changes: transition.catalog_changes.clone(),
             };
             let result = sequencer.shard.propose_write(proposal)?;
             machine.handle_proposed(transition);

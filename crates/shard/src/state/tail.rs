@@ -10,7 +10,8 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use lazypage_core::{
-    CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, TransactionId,
+    CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, Result, TransactionId,
+    script::KeyIndex,
 };
 use lazypage_layers::StagedLayer;
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,8 @@ pub(crate) struct Tail {
     entries: Vec<Arc<TailEntry>>,
     byte_count: u64,
     index: OnceLock<TailIndex>,
+    /// Built by the first lookup of a key, which most volumes never have.
+    key_index: OnceLock<KeyIndex>,
     /// The pages that each shrinking commit removed, ascending by LSN.
     truncations: Vec<(Lsn, Range<PageIndex>)>,
     /// The staged part of each large commit, ascending by LSN.
@@ -154,7 +157,26 @@ impl Tail {
         if let Some(index) = self.index.get_mut() {
             index.add_entry(self.entries.len(), &entry);
         }
+        if let Some(index) = self.key_index.get_mut() {
+            match entry.record.keys.decode_list() {
+                Ok(list) => index.add_commit(entry.record.lsn, &list),
+                // The next lookup builds the index again, and reports the error.
+                Err(_) => self.key_index = OnceLock::new(),
+            }
+        }
         self.entries.push(entry);
+    }
+
+    /// Returns the index of the entries' key lists.
+    pub fn get_key_index(&self) -> Result<&KeyIndex> {
+        if let Some(index) = self.key_index.get() {
+            return Ok(index);
+        }
+        let mut index = KeyIndex::default();
+        for entry in &self.entries {
+            index.add_commit(entry.record.lsn, &entry.record.keys.decode_list()?);
+        }
+        Ok(self.key_index.get_or_init(|| index))
     }
 
     fn get_index(&self) -> &TailIndex {

@@ -42,6 +42,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         time_ms: clock_ms,
         lsn: id.lsn,
         outcome: Outcome::Committed { snapshot: id, rows: Default::default() },
+        keys: Default::default(),
     };
     let pages = vec![(0, CompressedPage::compress(&[7; 4096]))];
     let commit = Some(TailCommit { id, page_count: 1, pages, ..TailCommit::default() });
@@ -52,6 +53,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         periods: PERIODS,
         entry,
         rowid_changes: Default::default(),
+        catalog_changes: None,
         user_version: None,
     };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))

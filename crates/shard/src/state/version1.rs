@@ -153,6 +153,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 periods: write.periods,
                 entry: write.entry.into(),
                 rowid_changes: Default::default(),
+                catalog_changes: None,
                 user_version: None,
             })),
             TakeLease { lease_id, device, duration_ms, released } => {

@@ -12,7 +12,7 @@ use std::{
 use lazypage_core::{
     Digest, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail, error,
     limits::check_limit,
-    script::RowidHistory,
+    script::{KeyCatalog, RowidHistory},
     wire::{SnapshotInfo, VolumeInfo},
 };
 use lazypage_layers::{Extent, Layer, Manifest, ObjectId, PageTable};
@@ -68,6 +68,8 @@ pub(crate) struct Volume {
     /// The Unix time of its import, if the file may contain writes of an earlier volume of this name.
     #[serde(with = "lazypage_core::version2::added_field")]
     pub restored_at_ms: Option<u64>,
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub key_catalog: KeyCatalog,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -368,6 +370,10 @@ impl Volume {
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
             self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
+            match &write.catalog_changes {
+                Some(changes) => self.key_catalog.apply_commit(commit.id.lsn, changes),
+                None => self.key_catalog.apply_unlisted_commit(commit.id.lsn),
+            }
             if let Some(table) = self.page_table.get() {
                 match commit.staged.is_some() || commit.page_count < previous.page_count {
                     true => table.clear_slots(commit.id.lsn),

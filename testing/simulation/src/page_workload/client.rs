@@ -128,6 +128,7 @@ impl Client {
                 time_ms: 0,
                 lsn: id.lsn,
                 outcome: Outcome::Committed { snapshot: id, rows: Default::default() },
+                keys: Default::default(),
             };
             let (base_outcome_count, change) = (head.outcome_count + offset, Some(change));
             let proposal = WriteProposal {
@@ -138,6 +139,7 @@ impl Client {
                 user_version: None,
                 record,
                 change,
+                catalog_changes: Vec::new(),
             };
             pending_writes.push((id, shard.propose_write(proposal)?));
             base = id;

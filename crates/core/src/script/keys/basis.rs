@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::TableRowids;
-use crate::{Lsn, TransactionId};
+use crate::{Lsn, Result, TransactionId, limits::check_limit};
 
 /// The limit on [`RowBasis::origins`].
 pub const MAX_ROW_ORIGIN_COUNT: usize = 4096;
@@ -18,6 +18,13 @@ pub struct RowBasis {
     /// The rows that are newer than `view`.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub origins: Vec<RowOrigin>,
+}
+
+impl RowBasis {
+    /// Refuses more than [`MAX_ROW_ORIGIN_COUNT`] origins.
+    pub fn check_size(&self) -> Result<()> {
+        check_limit("the number of row origins", self.origins.len(), MAX_ROW_ORIGIN_COUNT)
+    }
 }
 
 /// The snapshot of a view.

@@ -182,6 +182,13 @@ impl KeyCatalog {
         }
     }
 
+    /// Applies the commit `lsn`, which a release without key lists has logged.
+    pub fn apply_unlisted_commit(&mut self, lsn: Lsn) {
+        if self.first_lsn.is_some() {
+            self.apply_commit(lsn, &[CatalogChange::RewriteAllTables]);
+        }
+    }
+
     /// `arrival_lsn` is 0 if the name has had `table` before the commit `lsn`.
     fn bind_name(&mut self, name: Digest, table: TableId, lsn: Lsn, arrival_lsn: Lsn) {
         self.last_table_id = self.last_table_id.max(table);

@@ -158,6 +158,7 @@ impl VolumeModel {
                 Some(snapshot) => Outcome::Committed { snapshot, rows },
                 None => Outcome::Unchanged { lsn: base.lsn, rows },
             },
+            keys: Default::default(),
         };
         let (term, base_outcome_count) = (shard.get_status().term, self.outcome_count);
         WriteProposal {
@@ -168,6 +169,7 @@ impl VolumeModel {
             user_version: None,
             record,
             change,
+            catalog_changes: Vec::new(),
         }
     }
 

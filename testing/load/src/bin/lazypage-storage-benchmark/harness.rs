@@ -193,6 +193,7 @@ impl VolumeWriter {
             time_ms: 1_800_000_000_000 + base.lsn,
             lsn: self.head.lsn,
             outcome: Outcome::Committed { snapshot: self.head, rows: Default::default() },
+            keys: Default::default(),
         };
         Ok(shard.propose_write(WriteProposal {
             user_version: None,
@@ -202,6 +203,7 @@ impl VolumeWriter {
             base_outcome_count: base.lsn,
             record,
             change: Some(change),
+            catalog_changes: Vec::new(),
         })?)
     }
 }

@@ -1,0 +1,160 @@
+//! Finds the fates of a view's rows at a sequencer's head.
+
+use std::cmp::Reverse;
+
+use lazypage_core::{
+    ErrorKind, Lsn, Outcome, Result, TransactionId,
+    script::{
+        FateMap, KeyCoverage, KeyEntry, KeyList, KeyPrecision, KeyQuery, KeySource, RowFate,
+        RowOrigin, RowSource, RowidSet, TableLineage,
+    },
+    wire::WriteRef,
+};
+
+use super::Sequencer;
+
+impl KeySource for Sequencer {
+    async fn find_entries(&self, query: KeyQuery<'_>) -> Result<Vec<KeyEntry>> {
+        metrics::counter!("lazypage_key_lookups_total").increment(1);
+        let mut entries = self.machine.lock().get_keys().find_entries(query);
+        let volume_id = self.get_head().snapshot.volume_id;
+        entries.extend(self.shard.find_key_entries(volume_id, query).await?);
+        Ok(entries)
+    }
+}
+
+impl Sequencer {
+    fn trace_lineage(&self, table: &str, view_lsn: Lsn) -> TableLineage {
+        self.machine.lock().get_keys().trace_lineage(table, view_lsn)
+    }
+
+    /// Returns the commit of the write `id`. One at or before `view_lsn` may be missed.
+    async fn find_commit(
+        &self,
+        id: TransactionId,
+        view_lsn: Lsn,
+    ) -> Result<Option<(Lsn, KeyList)>> {
+        if let Some((lsn, list)) = self.machine.lock().find_pending_commit(id) {
+            return Ok(Some((lsn, list.clone())));
+        }
+        let reference = WriteRef { id, created_lsn: Some(view_lsn), is_supplied: false };
+        let volume_id = self.get_head().snapshot.volume_id;
+        let record = match self.shard.find_outcome(volume_id, reference).await {
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => None,
+            lookup => lookup?.record,
+        };
+        let commit = record.filter(|record| matches!(record.outcome, Outcome::Committed { .. }));
+        commit.map(|record| Ok((record.lsn, record.keys.decode_list()?))).transpose()
+    }
+}
+
+/// The view in which a write or a query saw its rows.
+pub struct RowView {
+    /// Absent if the view is not in the volume's history.
+    lsn: Option<Lsn>,
+    origins: Vec<RowOrigin>,
+    /// The view may include the inserts up to this LSN, so only values decide about them.
+    uncertain_lsn: Lsn,
+}
+
+impl RowView {
+    pub fn new(lsn: Option<Lsn>, origins: Vec<RowOrigin>, uncertain_lsn: Lsn) -> Self {
+        Self { lsn, origins, uncertain_lsn }
+    }
+
+    /// Returns the fate of all rows at the head, if no lookup is needed.
+    pub fn find_uniform_fate(&self, sequencer: &Sequencer) -> Option<RowFate> {
+        let Some(lsn) = self.lsn else { return Some(RowFate::Rewritten) };
+        sequencer.machine.lock().get_keys().keeps_all_rows(lsn).then_some(RowFate::Kept)
+    }
+
+    /// Returns rowids of `table` that were deleted after the view: all, or at least
+    /// `max_range_count` ranges.
+    pub async fn list_deleted_rowids(
+        &self,
+        sequencer: &Sequencer,
+        table: &str,
+        max_range_count: usize,
+    ) -> Result<RowidSet> {
+        let Some(lsn) = self.lsn else { return Ok(RowidSet::default()) };
+        sequencer.trace_lineage(table, lsn).list_deleted_rowids(sequencer, max_range_count).await
+    }
+
+    /// Returns the fates of `rowids` of `table`.
+    pub async fn find_fates(
+        &self,
+        sequencer: &Sequencer,
+        table: &str,
+        rowids: &RowidSet,
+    ) -> Result<FateMap> {
+        let Some(view_lsn) = self.lsn else {
+            return Ok(rowids.iter_ranges().map(|range| (range, RowFate::Rewritten)).collect());
+        };
+        let lineage = sequencer.trace_lineage(table, view_lsn);
+        let mut fates = lineage.find_fates(sequencer, rowids).await?;
+        let mut changed = RowidSet::from_iter(fates.iter().map(|(range, _)| range.clone()));
+        if changed.is_empty() {
+            return Ok(fates);
+        }
+        let mut later_views = Vec::new();
+        for origin in &self.origins {
+            let rows = self.resolve_origin(sequencer, origin, (table, &lineage), &changed).await?;
+            later_views.extend(rows.filter(|(lsn, _)| *lsn > view_lsn));
+        }
+        // The newest origin of a row decides.
+        later_views.sort_by_key(|(lsn, _)| Reverse(*lsn));
+        for (lsn, rowids) in later_views {
+            let rowids = rowids.intersect_set(&changed);
+            if rowids.is_empty() {
+                continue;
+            }
+            for range in rowids.iter_ranges() {
+                changed.remove_range(range.clone());
+                fates.remove(range);
+            }
+            fates.extend(sequencer.trace_lineage(table, lsn).find_fates(sequencer, &rowids).await?);
+        }
+        let weaken_fate = |(range, fate)| match fate {
+            RowFate::Replaced(lsn) if lsn <= self.uncertain_lsn => {
+                (range, RowFate::PossiblyReplaced(lsn))
+            }
+            _ => (range, fate),
+        };
+        Ok(fates.into_iter().map(weaken_fate).collect())
+    }
+
+    /// Returns the LSN of `origin`, and those of `candidates` that the view has from there.
+    async fn resolve_origin(
+        &self,
+        sequencer: &Sequencer,
+        origin: &RowOrigin,
+        (table, lineage): (&str, &TableLineage),
+        candidates: &RowidSet,
+    ) -> Result<Option<(Lsn, RowidSet)>> {
+        let stated_rowids = origin.rowids.as_ref().map(|tables| {
+            let tables = tables.iter().filter(|(name, _)| name.eq_ignore_ascii_case(table));
+            let ranges = tables.flat_map(|(_, rowids)| rowids.iter_ranges());
+            RowidSet::from_iter(ranges.flat_map(|range| candidates.intersect_range(range)))
+        });
+        let is_stated = stated_rowids.is_some();
+        let candidates = stated_rowids.as_ref().unwrap_or(candidates);
+        let id = match origin.source {
+            _ if candidates.is_empty() => return Ok(None),
+            RowSource::Snapshot(lsn) => return Ok(Some((lsn, candidates.clone()))),
+            RowSource::Write(id) => id,
+        };
+        let Some((lsn, list)) = sequencer.find_commit(id, self.lsn.unwrap_or(0)).await? else {
+            return Ok(None);
+        };
+        if is_stated && list.coverage != KeyCoverage::Complete {
+            return Ok(Some((lsn, candidates.clone())));
+        }
+        let tables = list.iter_existing_tables().filter(|keys| lineage.has_table(keys.id));
+        // A superset may have a row that another device stored.
+        let stored = (tables.flat_map(|keys| [&keys.inserted, &keys.rewritten]))
+            .filter(|set| is_stated || set.precision == KeyPrecision::Exact);
+        let mut rowids = RowidSet::default();
+        stored.for_each(|set| rowids.extend(candidates.intersect_set(&set.rowids).iter_ranges()));
+        Ok(Some((lsn, rowids)))
+    }
+}
