@@ -45,8 +45,6 @@ pub struct ConnectionState {
     has_disabled_foreign_keys: AtomicBool,
     /// Whether `PRAGMA case_sensitive_like` has replaced the function `like`.
     pub has_like_pragma: AtomicBool,
-    /// Whether SQLite has a lock on a view with `ViewInfo::is_partial`.
-    pub has_partial_view: AtomicBool,
     /// Also has the temporary triggers, whose reads are just as unknown.
     pub temporary_view_names: Mutex<BTreeSet<String>>,
     /// The pragmas that are set to a value which a script cannot run with.

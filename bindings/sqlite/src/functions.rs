@@ -269,6 +269,9 @@ pub unsafe extern "C" fn initialize_connection(
     unsafe {
         if let Ok((_, connection)) = find_open_file(db_filename(db, c"main".as_ptr()).addr()) {
             install_hook(db, &connection);
+            // The application cannot have set an authorizer yet.
+            let connection = HostConnection::new(db);
+            connection.enable_fetch(&connection.list_schemas()[0]);
         }
     }
     for function in &FUNCTIONS {

@@ -6,8 +6,6 @@ use lazypage_vfs::SqliteFunctions;
 
 pub type EntryPoint =
     unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
-pub type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
-pub type ProgressHandler = unsafe extern "C" fn(*mut c_void) -> c_int;
 pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
 pub type TraceCallback =
     unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
@@ -66,8 +64,6 @@ declare_host! {
     prepare_v2 @ 116: unsafe extern "C" fn(
         *mut c_void, *const c_char, c_int, *mut *mut c_void, *mut *const c_char
     ) -> c_int;
-    profile @ 74: Option<unsafe extern "C" fn(*mut c_void, ProfileCallback, *mut c_void) -> *mut c_void>;
-    progress_handler @ 75: Option<unsafe extern "C" fn(*mut c_void, c_int, ProgressHandler, *mut c_void)>;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);
@@ -76,10 +72,6 @@ declare_host! {
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_readonly @ 185: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_status @ 170: unsafe extern "C" fn(*mut c_void, c_int, c_int) -> c_int;
-    table_column_metadata @ 95: unsafe extern "C" fn(
-        *mut c_void, *const c_char, *const c_char, *const c_char,
-        *mut c_void, *mut c_void, *mut c_void, *mut c_void, *mut c_void
-    ) -> c_int;
     total_changes64 @ 254: unsafe extern "C" fn(*mut c_void) -> i64;
     trace_v2 @ 214: Option<unsafe extern "C" fn(*mut c_void, c_uint, TraceCallback, *mut c_void) -> c_int>;
     txn_state @ 252: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;

@@ -76,10 +76,15 @@ pub struct HeaderView {
 }
 
 impl HeaderView {
-    /// Switches to other content, whose page 0 is `stored`.
-    pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64, may_reuse_cookie: bool) {
+    /// Makes SQLite drop its page cache when it next reads the header.
+    pub fn advance_change_counter(&mut self) {
         // A commit that was refused has left SQLite with the counter plus 1.
         self.change_counter = self.change_counter.wrapping_add(2);
+    }
+
+    /// Switches to other content, whose page 0 is `stored`.
+    pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64, may_reuse_cookie: bool) {
+        self.advance_change_counter();
         let cookie = read_field(stored, SCHEMA_COOKIE);
         if self.schema_identity.replace((cookie, schema_digest)) == Some((cookie, schema_digest)) {
             return;
@@ -104,7 +109,7 @@ impl HeaderView {
 
     /// Switches to a volume without pages, which SQLite reads as all zeros.
     pub fn switch_to_empty(&mut self) {
-        self.change_counter = self.change_counter.wrapping_add(2);
+        self.advance_change_counter();
         self.cookie_offset = 0;
         self.set_cookie(0, None);
         self.schema_identity = None;

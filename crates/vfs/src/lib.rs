@@ -30,4 +30,4 @@ pub use registration::{
     DatabaseHandle, OpenRequest, Opener, register_application_vfs, register_vfs,
 };
 pub use schema_digest::SchemaKey;
-pub use source::{ContentVersion, PageSource, SourceSnapshot};
+pub use source::{AccessKind, ContentVersion, PageSource, SourceSnapshot};

@@ -3,12 +3,13 @@
 //! The VFS never opens a named file. A main database comes from the opener, and every other file
 //! is temporary, so no journal can be hot.
 
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lazypage_core::{Result, bail};
 
-use crate::ffi::{self, File, Vfs};
+use crate::ffi::{self, FetchState, File, Vfs};
 use crate::file::{FileState, IO_METHODS, run_guarded};
 use crate::{Database, PageSource, SqliteFunctions, with_environment};
 
@@ -97,21 +98,22 @@ unsafe fn register_with_pathnames(
     else {
         bail!(Internal, "SQLite has no default VFS");
     };
-    let dynamic_loading = default_vfs.dynamic_loading;
     let registration = Registration { functions, opener, default_vfs };
     let vfs = Box::new(Vfs {
         version: 2,
         file_size: size_of::<File>() as c_int,
         max_path_length: 1024,
-        next: std::ptr::null_mut(),
+        next: null_mut(),
         name: CString::from(name).into_raw(),
         app_data: Box::into_raw(Box::new(registration)).cast(),
         open: open_file,
         delete: delete_file,
         access: check_access,
         full_pathname,
-        // SQLite's own implementations of these ignore the VFS argument.
-        dynamic_loading,
+        open_library: Some(open_library),
+        get_library_error: Some(get_library_error),
+        find_symbol: Some(find_symbol),
+        close_library: Some(close_library),
         randomness: Some(fill_random),
         sleep: Some(sleep_microseconds),
         current_time: None,
@@ -142,7 +144,11 @@ unsafe extern "C" fn open_file(
 ) -> c_int {
     // SAFETY: SQLite passes this VFS, room for a `File`, and a name and result that may be null.
     let (Registration { functions, opener, .. }, name, file) = unsafe {
-        file.write(File { methods: std::ptr::null(), state: std::ptr::null_mut() });
+        file.write(File {
+            methods: std::ptr::null(),
+            state: null_mut(),
+            fetch_state: FetchState::Disabled,
+        });
         if !output_flags.is_null() {
             *output_flags = flags;
         }
@@ -158,7 +164,8 @@ unsafe extern "C" fn open_file(
             }
             _ => FileState::Temporary(Default::default()),
         };
-        *file = File { methods: &IO_METHODS, state: Box::into_raw(Box::new(state)) };
+        let state = Box::into_raw(Box::new(state));
+        *file = File { methods: &IO_METHODS, state, fetch_state: FetchState::Disabled };
         Ok(ffi::OK)
     })
 }
@@ -209,6 +216,46 @@ unsafe extern "C" fn get_unique_pathname(
     unsafe {
         let unique_name = [CStr::from_ptr(name).to_bytes(), suffix.as_bytes()].concat();
         get_full_pathname(vfs, unique_name.as_ptr().cast(), capacity, output)
+    }
+}
+
+unsafe extern "C" fn open_library(vfs: *mut Vfs, path: *const c_char) -> *mut c_void {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        (*default_vfs).open_library.map_or(null_mut(), |method| method(default_vfs, path))
+    }
+}
+
+unsafe extern "C" fn get_library_error(vfs: *mut Vfs, capacity: c_int, output: *mut c_char) {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        if let Some(method) = (*default_vfs).get_library_error {
+            method(default_vfs, capacity, output);
+        }
+    }
+}
+
+unsafe extern "C" fn find_symbol(
+    vfs: *mut Vfs,
+    library: *mut c_void,
+    name: *const c_char,
+) -> *mut c_void {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        (*default_vfs).find_symbol.map_or(null_mut(), |method| method(default_vfs, library, name))
+    }
+}
+
+unsafe extern "C" fn close_library(vfs: *mut Vfs, library: *mut c_void) {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        if let Some(method) = (*default_vfs).close_library {
+            method(default_vfs, library);
+        }
     }
 }
 

@@ -77,10 +77,6 @@ impl Schema {
         Ok(schema)
     }
 
-    pub fn has_virtual_tables(&self) -> bool {
-        !self.virtual_tables.is_empty()
-    }
-
     /// Returns the virtual table that may keep its data in `table_name`.
     pub fn find_virtual_table(&self, table_name: &str) -> Option<&String> {
         let (owner_name, suffix) = table_name.rsplit_once('_')?;
