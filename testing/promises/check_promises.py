@@ -12,8 +12,8 @@ is the commit order, and its `sequence` must equal the LSN. The checker replays 
 SQLite, and compares every read, precondition and returned row with that model at the same LSN.
 Half of the devices use a relay with a round trip of 60 ms or more, packet loss and duplicates. An
 operator revokes devices and leases, names snapshots, and restores, deletes and undeletes a volume.
-The checker then injects one violation of each kind into the history, and requires that each is
-detected.
+A self-test injects one violation of each kind into a fixed history, and requires that each is
+detected. The run must also have reached each check in REQUIRED_COUNTS.
 
 Promises, and the kinds of violation that show them broken:
 
@@ -73,6 +73,21 @@ from mutations import run_self_test
 from workload import DeviceConfig
 
 from network import SlowRelay
+
+# A history in which one of these counts is 0 does not exercise the checker.
+REQUIRED_COUNTS = (
+    "acknowledgements checked",
+    "bank totals checked",
+    "conflict listings checked",
+    "finals compared with the model",
+    "overwrites checked",
+    "preconditions checked",
+    "queued writes checked",
+    "reads compared with the model",
+    "reads of own writes checked",
+    "returned rowids checked",
+    "syncs checked",
+)
 
 
 def print_fault_statistics(events: list[Event]) -> None:
@@ -137,6 +152,12 @@ def parse_options() -> argparse.Namespace:
         choices=[*SINGLE_FAULTS, *COMBINED_FAULTS, *OPTIONAL_FAULTS, "none"],
         help="any of %(choices)s",
     )
+    parser.add_argument(
+        "--complete-faults",
+        action="store_true",
+        help="run each fault once, also after the duration",
+    )
+    parser.add_argument("--store-dead-seconds", type=int, default=45, help="their dead_timeout")
     parser.add_argument("--fault-seconds", type=float, default=4, help="the length of an outage")
     parser.add_argument("--gc-seconds", type=float, default=0.4, help="the delay between two `gc`")
     parser.add_argument("--lease-seconds", type=int, help="a short lease, so that snapshots expire")
@@ -170,9 +191,12 @@ def run_main() -> int:
         kind_counts[violation.kind] += 1
         if kind_counts[violation.kind] <= 3:
             print(f"VIOLATION {violation.kind}: {violation.message}")
-    detections = run_self_test(events)
+    detections = run_self_test()
     undetected_kinds = [kind for kind, is_detected in detections.items() if not is_detected]
-    has_passed = set(kind_counts) <= set(options.ignore) and not undetected_kinds
+    zero_counts = [name for name in REQUIRED_COUNTS if not counts[name]]
+    has_passed = set(kind_counts) <= set(options.ignore) and not undetected_kinds + zero_counts
+    if zero_counts:
+        print(f"the history has a count of 0 for {zero_counts}")
     if undetected_kinds:
         print(f"self-test failed for {undetected_kinds}")
     if has_passed and is_temporary:

@@ -28,9 +28,9 @@ class Cluster:
         self.executable: Path = options.binary_directory / "lazypage"
         self.stores = ["s3"] if options.weed else STORES
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.proxy = PartitionProxy(
-            {name: self.get_port(name) + 1 for name in NODES}, self.processes
-        )
+        peer_ports = {name: self.get_port(name) + 1 for name in NODES}
+        peer_ports |= {name: self.get_port(name) + 3 for name in STORES if not options.weed}
+        self.proxy = PartitionProxy(peer_ports, self.processes)
 
     def get_port(self, name: str) -> int:
         return int(self.options.base_port + (40 if name == "s3" else 5 * int(name[-1])))
@@ -52,11 +52,12 @@ class Cluster:
         lines = ["version = 1", 'key_dir = "keys"', 'data_dir = "data"']
         lines += [f"shard_count = {SHARD_COUNT}"]
         lines += ["[tuning]", *(f"{key} = {value}" for key, value in tuning.items())]
+        lines += ["[store_tuning]", f'dead_timeout = "{self.options.store_dead_seconds}s"']
         for name in NODES if self.options.weed else NODES + STORES:
             lines += [
                 "[[machines]]",
                 f"id = {name[-1]}",
-                f'host = "{"127.0.0.2" if name in NODES else "127.0.0.1"}"',
+                'host = "127.0.0.2"',
                 'listen = "127.0.0.1"',
                 f'device_address = "127.0.0.1:{self.get_port(name)}"',
                 f"base_port = {self.get_port(name)}",

@@ -54,6 +54,7 @@ SINGLE_FAULTS = [
     "node_partition",
     "node_partition_one_way",
     "link_partition",
+    "store_link_partition",
     "store_kill",
     "store_pause",
     "store_wipe",
@@ -77,12 +78,14 @@ COMBINED_FAULTS = [
     "restart_during_demotion",
     "recover_without_node",
     "rolling_restart",
+    "rolling_disk_replacement",
+    "isolated_store_replacement",
     "overlapping_outages",
     "node_drain",
     "kill_during_drain",
     "wipe_during_drain",
 ]
-STORE_DISK_FAULT_PATTERN = re.compile("(store|machine)_(wipe|rollback|corrupt)")
+STORE_DISK_FAULT_PATTERN = re.compile("(store|machine)_(wipe|rollback|corrupt)|.*_replacement")
 # The documentation permits a halt after the first three, and lost commits after the last.
 OPTIONAL_FAULTS = [
     "all_kill_one_wipe",
@@ -434,12 +437,23 @@ class Experiment:
             if not wait_until(lambda: "error" not in cluster.run_command(*arguments), 90):
                 self.record_failure("DrainFailed", str(cluster.run_command(*arguments)))
 
+    def replace_disks_in_turn(self, names: Sequence[str], timeout_seconds: float) -> bool:
+        """Follows the documented procedure, which stops once a server does not become ready."""
+        for name in names:
+            self.cluster.stop_servers([name], signal.SIGTERM)
+            self.replace_disk(name, is_rollback=False)
+            self.cluster.start_server(name)
+            if not wait_until(self.cluster.is_ready, timeout_seconds):
+                return False
+        return True
+
     def inject_server_fault(self, fault: str, node: str, other_node: str, store: str) -> None:
         """Injects `fault`, and returns once every server runs and every link is open again."""
         cluster = self.cluster
         hold_seconds = self.options.fault_seconds
         outgoing_links = {(node, peer) for peer in NODES if peer != node}
         all_links = outgoing_links | {(target, source) for source, target in outgoing_links}
+        store_links = set(itertools.permutations(STORES, 2))
         scope, _, action = fault.rpartition("_")
         scopes: dict[str, Sequence[str]] = {
             "node": [node],
@@ -488,12 +502,19 @@ class Experiment:
                 cluster.stop_servers([name], signal.SIGTERM)
                 cluster.start_server(name)
                 wait_until(cluster.is_ready, RECOVERY_TIMEOUT_SECONDS)
+        elif fault == "rolling_disk_replacement":
+            if not self.replace_disks_in_turn(STORES + NODES, RECOVERY_TIMEOUT_SECONDS):
+                self.record_failure("StuckCluster", f"a server is not ready during {fault}")
+        elif fault == "isolated_store_replacement":
+            cluster.proxy.blocked_links = store_links
+            self.replace_disks_in_turn(STORES, self.options.store_dead_seconds + 2 * hold_seconds)
         elif "partition" in fault:
             cluster.proxy.blocked_links = {
                 "node_partition_one_way": self.random.choice(
                     [outgoing_links, all_links - outgoing_links]
                 ),
                 "link_partition": {(node, other_node), (other_node, node)},
+                "store_link_partition": store_links,
             }.get(fault, all_links)
             time.sleep(hold_seconds)
             if fault == "wipe_during_partition":
@@ -617,7 +638,7 @@ class Experiment:
             faults = [
                 fault
                 for fault in faults
-                if fault == "all_stores_pause" or not re.search("stor(e|age)|machine", fault)
+                if fault == "all_stores_pause" or not re.search("stor(e|age)|machine|disk", fault)
             ]
         if len(NODES) == 3:
             faults = [fault for fault in faults if not fault.endswith("_drain")]
@@ -627,7 +648,8 @@ class Experiment:
         deadline = time.monotonic() + self.options.duration
         pending_faults: list[str] = []
         repair_thread = threading.Thread()
-        while time.monotonic() < deadline:
+        required_faults = set(faults if self.options.complete_faults else ())
+        while time.monotonic() < deadline or required_faults:
             pending_faults = pending_faults or self.random.sample(faults, len(faults))
             # Until the stores are repaired, a second lost disk would exceed the fault model.
             permitted_faults = [
@@ -635,10 +657,13 @@ class Experiment:
                 for fault in [*pending_faults, *self.random.sample(faults, len(faults))]
                 if not (repair_thread.is_alive() and STORE_DISK_FAULT_PATTERN.match(fault))
             ]
+            if time.monotonic() >= deadline:
+                permitted_faults = [fault for fault in permitted_faults if fault in required_faults]
             if not permitted_faults:
-                repair_thread.join()
+                time.sleep(0.2)
                 continue
             fault = permitted_faults[0]
+            required_faults.discard(fault)
             pending_faults = [other for other in pending_faults if other != fault]
             node, other_node = self.random.sample(NODES, 2)
             store = self.random.choice(self.cluster.stores)

@@ -6,6 +6,7 @@ from typing import Any
 
 from checker import VolumeChecker, build_lsn_bound, check_history
 from common import ACCOUNT_COUNT, HEAD_QUERY, SCAN_QUERY, TOTAL_QUERY, Event, encode_rows
+from reference_history import build_reference_history
 
 
 def generate_added_events(
@@ -143,31 +144,12 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     yield "DroppedWrite", [*events, applied | {"operation_id": dropped_id}, queued]
 
 
-def run_self_test(events: list[Event]) -> dict[str, bool]:
-    """Returns for each injected violation whether the checker reports an additional one."""
-    finals = [
-        event for event in events if "journal" in event and event["volume"].startswith("data")
-    ]
-    if not finals:
-        return {"NoFinalState": False}
-    volume = finals[0]["volume"]
-    volume_events = [event for event in events if event.get("volume") == volume]
-    # Omits most reads and all exports, whose comparison dominates the cost of each check.
-    omitted_events = [
-        event
-        for event in volume_events
-        if event["type"] == "read"
-        and not (event.get("last_elements") and event["included_write_count"])
-    ][:-300]
-    omitted_events += [event for event in volume_events if event["type"] == "export"]
-    omitted_ids = set(map(id, omitted_events))
-    volume_events = [event for event in volume_events if id(event) not in omitted_ids]
-    baseline = set(check_history(volume_events)[0])
-    detections = {}
-    try:
-        for kind, mutated_events in generate_mutations(volume_events):
-            violations = set(check_history(mutated_events)[0]) - baseline
-            detections[kind] = any(violation.kind == kind for violation in violations)
-    except (RuntimeError, ValueError):
-        detections["HistoryTooShort"] = False
-    return detections
+def run_self_test() -> dict[str, bool]:
+    """Returns for each violation in the reference history whether the checker reports it."""
+    events = build_reference_history()
+    violations, _ = check_history(events)
+    assert not violations, f"the reference history has violations: {violations}"
+    return {
+        kind: any(violation.kind == kind for violation in check_history(mutated_events)[0])
+        for kind, mutated_events in generate_mutations(events)
+    }

@@ -13,11 +13,11 @@ import time
 from pathlib import Path
 from typing import Any
 
-from common import NODES, RELAY_HOST, Event
+from common import RELAY_HOST, Event
 
 
 class PartitionProxy:
-    """Forwards the nodes' peer connections from 127.0.0.2 to 127.0.0.1, unless partitioned."""
+    """Forwards the servers' peer connections from 127.0.0.2 to 127.0.0.1, unless partitioned."""
 
     def __init__(self, ports: dict[str, int], processes: dict[str, subprocess.Popen[bytes]]):
         self.processes = processes
@@ -42,7 +42,7 @@ class PartitionProxy:
                     source_port = writer.get_extra_info("peername")[1]
                     # The lookup is slow, so it delays forwarding only during a partition.
                     source = asyncio.create_task(
-                        asyncio.to_thread(self.find_source_node, source_port, port)
+                        asyncio.to_thread(self.find_source_server, source_port, port)
                     )
                     await asyncio.gather(
                         self.forward_bytes(reader, target_writer, source, name, False),
@@ -52,12 +52,12 @@ class PartitionProxy:
             await asyncio.start_server(accept_connection, sock=self.listeners[name], limit=1 << 20)
         await asyncio.Event().wait()
 
-    def find_source_node(self, source_port: int, target_port: int) -> str:
-        """Returns the node that owns the socket between the two ports, or an empty string."""
+    def find_source_server(self, source_port: int, target_port: int) -> str:
+        """Returns the server that owns the socket between the two ports, or an empty string."""
         pattern = rf":{source_port:04X} \w+:{target_port:04X}(?:\s+\S+){{6}}\s+(\d+)"
         tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
         sockets = {f"socket:[{inode}]" for inode in re.findall(pattern, tables)}
-        for name in NODES:
+        for name in self.listeners:
             with contextlib.suppress(OSError, KeyError):
                 for descriptor in Path(f"/proc/{self.processes[name].pid}/fd").iterdir():
                     with contextlib.suppress(OSError):
