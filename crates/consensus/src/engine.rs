@@ -303,6 +303,7 @@ impl Engine {
             let context = &mut self.environment.get_context(group_id);
             if is_tick {
                 replica.handle_tick(context);
+                replica.check_abandonment()?;
             }
             if let Some(running) = replica.get_running() {
                 running.raft.check_election_deadline(context)?;

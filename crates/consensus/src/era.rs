@@ -46,6 +46,11 @@ pub(crate) fn get_era_end(term: u64) -> LogId {
     LogId::new(get_first_term_of_era(term), u64::MAX)
 }
 
+/// Iterates over the end markers of all eras before that of `term`.
+pub(crate) fn iter_earlier_era_ends(term: u64) -> impl Iterator<Item = LogId> {
+    (0..term >> ERA_SHIFT).map(|era| get_era_end(era << ERA_SHIFT))
+}
+
 impl crate::LogPosition {
     /// Returns how often the group had been forced when the entry was appended.
     pub fn get_era(&self) -> u64 {

@@ -132,7 +132,7 @@ impl GroupHandle {
     }
 
     /// Returns whether this node is the only voter after a force, so that an entry would be
-    /// committed on one disk. It is `false` if the seed nodes name no replica but this one.
+    /// committed on one disk, and the force may still be abandoned. It is `false` if the seed nodes name no replica but this one.
     pub fn awaits_second_voter(&self) -> bool {
         let is_forced_sole_voter = {
             let status = self.replica.status.borrow();
@@ -271,6 +271,12 @@ impl GroupHandle {
             Ok(Ok(status)) if status.leader == Some(target) => Ok(()),
             _ => Err(Error::Refused(format!("node {target} did not become the leader"))),
         }
+    }
+
+    /// On the leader, causes an election for a term above `term`, unless its own term is above it
+    /// or is of another era.
+    pub fn skip_term(&self, term: u64) {
+        self.submit_operation(Operation::SkipTerm(term));
     }
 
     /// Transfers leadership to the first voter in the order of preference that accepts it.

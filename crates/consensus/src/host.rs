@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 use crate::configuration::Configuration;
 use crate::driver::Driver;
 use crate::entry::{Entry, EntryPayload, LogId, Payload, Vote};
-use crate::era::get_forced_term;
+use crate::era::{get_first_term_of_era, get_forced_term, iter_era_starts};
 use crate::group::SharedHost;
 use crate::inbox::{Event, InboundBatch, Inbox};
 use crate::message::decode_batch;
@@ -172,18 +172,45 @@ impl Host {
         if self.is_started(group_id) || wal.read_group(group_id, |log| log.state.vote.is_some()) {
             return Err(Error::GroupExists(group_id));
         }
-        self.write_membership(group_id, HardState::default(), LogId::new(0, 0), voters, None).await
+        let records =
+            self.build_first_records(HardState::default(), LogId::new(0, 0), voters, None);
+        wal.write_records(group_id, records);
+        Ok(wal.flush().await?)
     }
 
     /// Makes this node the only voter of a group that has lost its majority. Call it before
     /// `start_group`. Commands that are not in this node's log are lost even if they were
-    /// acknowledged, and other replicas discard their logs when they learn of it.
+    /// acknowledged. A replica with a more recent log keeps it, and does not join. If every other
+    /// replica has one, this node abandons the force, and its host fails once.
+    ///
     /// `first_command` is applied after the existing log, and before anything is served.
     /// Returns the first position of the new era.
     pub async fn force_group(
         &self,
         group_id: GroupId,
         first_command: Option<Bytes>,
+    ) -> Result<LogPosition, Error> {
+        self.write_force(group_id, first_command, |last_log_id, _| vec![last_log_id]).await
+    }
+
+    /// Like [`Self::force_group`], for a group whose state can be recomputed. Every other replica
+    /// discards its log, even a more recent one.
+    pub async fn overwrite_group(
+        &self,
+        group_id: GroupId,
+        first_command: Bytes,
+    ) -> Result<LogPosition, Error> {
+        let get_last_log_id = |start: LogId| LogId::new(get_forced_term(start.term) - 1, u64::MAX);
+        let list_fork_points = |_, term| iter_era_starts(term).map(get_last_log_id).collect();
+        self.write_force(group_id, Some(first_command), list_fork_points).await
+    }
+
+    /// `list_fork_points` gets the last log id and the term before the force.
+    async fn write_force(
+        &self,
+        group_id: GroupId,
+        first_command: Option<Bytes>,
+        list_fork_points: impl FnOnce(LogId, u64) -> Vec<LogId>,
     ) -> Result<LogPosition, Error> {
         let SharedHost { node_id, wal, .. } = &*self.0.shared;
         if self.is_started(group_id) {
@@ -201,30 +228,31 @@ impl Host {
         };
         let term = state.vote.map_or(0, |vote| vote.term).max(last_log_id.term);
         let log_id = LogId::new(get_forced_term(term), last_log_id.index + 1);
-        self.write_membership(group_id, state, log_id, [*node_id].into(), first_command).await?;
+        let mut fork_points = wal.read_group(group_id, |log| log.fork_points.clone());
+        fork_points.extend(list_fork_points(last_log_id, term));
+        let records = self.build_first_records(state, log_id, [*node_id].into(), first_command);
+        wal.write_records(group_id, records.into_iter().chain([Record::ForkPoints(fork_points)]));
+        wal.flush().await?;
         Ok(log_id.build_position(0))
     }
 
-    async fn write_membership(
+    /// Returns the records that begin an era at `log_id`.
+    fn build_first_records(
         &self,
-        group_id: GroupId,
         state: HardState,
         log_id: LogId,
         voters: BTreeSet<NodeId>,
         command: Option<Bytes>,
-    ) -> Result<(), Error> {
-        let SharedHost { node_id, wal, .. } = &*self.0.shared;
+    ) -> [Record; 2] {
         let membership = Configuration::from_voters(voters);
         let mut entries = vec![Entry { log_id, payload: EntryPayload::Membership(membership) }];
         entries.extend(command.map(|command| Entry {
             log_id: LogId::new(log_id.term, log_id.index + 1),
             payload: EntryPayload::Normal(Payload::Commands(vec![command])),
         }));
-        let vote = Some(Vote::new(log_id.term, *node_id));
+        let vote = Some(Vote::new(log_id.term, self.get_node_id()));
         let state = HardState { vote, bound: None, is_trusted: true, ..state };
-        let records = [Record::Append(entries), Record::State(Box::new(state))];
-        wal.write_records(group_id, records);
-        Ok(wal.flush().await?)
+        [Record::Append(entries), Record::State(Box::new(state))]
     }
 
     fn is_started(&self, group_id: GroupId) -> bool {
@@ -254,6 +282,15 @@ impl Host {
     /// Returns whether the log of `group_id` on this node holds a snapshot.
     pub fn has_stored_snapshot(&self, group_id: GroupId) -> bool {
         self.0.shared.wal.read_group(group_id, |log| log.state.snapshot.is_some())
+    }
+
+    /// Returns whether this node holds entries of `group_id`, and has missed a force before `term`.
+    /// Only a recovery may discard such a log.
+    pub fn has_log_of_earlier_era(&self, group_id: GroupId, term: u64) -> bool {
+        self.0.shared.wal.read_group(group_id, |log| {
+            let own_term = log.state.vote.map_or(0, |vote| vote.term);
+            log.get_last_log_id().is_some() && own_term < get_first_term_of_era(term)
+        })
     }
 
     /// Lists the groups that have a log on this node.

@@ -48,9 +48,6 @@ pub trait MarkerStore: Debug + Send + Sync + 'static {
     /// Returns whether a marker exists. It fails if that is not certain.
     async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError>;
 
-    /// Returns whether it can deny a marker at once while a node's machine is dead.
-    fn is_independent(&self) -> bool;
-
     /// Returns whether the groups may have grown under a release that stored no markers. Each
     /// leader then stores that of its era.
     fn may_lack_markers(&self) -> bool;
@@ -79,10 +76,6 @@ pub(crate) struct Markers {
 impl Markers {
     pub fn new(group_id: GroupId, store: Option<Arc<dyn MarkerStore>>, runtime: Handle) -> Self {
         Self { group_id, store, runtime, writes: BTreeMap::new() }
-    }
-
-    pub fn is_independent(&self) -> bool {
-        self.store.as_ref().is_some_and(|store| store.is_independent())
     }
 
     pub fn may_lack_markers(&self) -> bool {

@@ -8,10 +8,15 @@ use crate::entry::{LogId, Snapshot};
 use crate::era::check_same_era;
 use crate::incarnation::Incarnation;
 use crate::message::{Body, Reply};
-use crate::recovery::{BoundMonitor, Recovery};
+use crate::recovery::{BoundMonitor, ForceMonitor, Recovery};
 use crate::running::RunningReplica;
 use crate::shared::SharedReplica;
+use crate::wal::Record;
 use crate::{BoxError, Error, NodeId, RecoveryBlocker};
+
+/// The number of ticks between an abandoned force and the host's failure, so that one restart serves
+/// all groups of the node.
+const ABANDONMENT_TICKS: u32 = 30;
 
 enum Phase {
     /// The next tick starts a recovery.
@@ -20,6 +25,10 @@ enum Phase {
     LoadingSnapshot(LogId),
     /// Only in this phase does the replica answer Raft messages.
     Running(Box<RunningReplica>, BoundMonitor),
+    /// The state machine may have applied entries of an abandoned force, so the process must restart.
+    Abandoned {
+        tick_count: u32,
+    },
 }
 
 /// Dropping it stops the replica.
@@ -29,11 +38,18 @@ pub(crate) struct GroupReplica {
     /// The snapshot that the driver should load.
     requested_load: Option<Snapshot>,
     is_loading: bool,
+    force_monitor: ForceMonitor,
 }
 
 impl GroupReplica {
     pub fn new(shared: Arc<SharedReplica>) -> Self {
-        Self { shared, phase: Phase::Idle, requested_load: None, is_loading: false }
+        Self {
+            shared,
+            phase: Phase::Idle,
+            requested_load: None,
+            is_loading: false,
+            force_monitor: ForceMonitor::default(),
+        }
     }
 
     /// Starts a recovery under an incarnation above `superseding`. The applied state is kept.
@@ -64,7 +80,9 @@ impl GroupReplica {
             // They were queued while an earlier incarnation served.
             self.shared.proposals.refuse_all();
         }
+        self.force_monitor.handle_tick(context, &self.shared);
         match &mut self.phase {
+            Phase::Abandoned { tick_count } => *tick_count += 1,
             Phase::Idle => self.phase = Phase::Recovering(Recovery::new(context).into()),
             Phase::Recovering(_) | Phase::LoadingSnapshot(_) => {}
             Phase::Running(running, bound_monitor) => {
@@ -75,6 +93,31 @@ impl GroupReplica {
             }
         }
         self.advance_recovery(context);
+    }
+
+    /// Fails once the process must restart after an abandoned force.
+    pub fn check_abandonment(&self) -> Result<(), Error> {
+        match self.phase {
+            Phase::Abandoned { tick_count: ABANDONMENT_TICKS.. } => Err(Error::Refused(format!(
+                "the force of group {} is abandoned; restart this node",
+                self.shared.group_id
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Empties the log, which is less recent than that of every other replica.
+    fn abandon_force(&mut self, context: &Context) {
+        let reason = "every other replica has a more recent log; abandoning the force";
+        tracing::warn!(group_id = context.group_id, "{reason}");
+        let (state, fork_points) = Default::default();
+        context.write_records([
+            Record::TruncateFrom(0),
+            Record::State(state),
+            Record::ForkPoints(fork_points),
+        ]);
+        self.clear_status();
+        (self.phase, self.requested_load) = (Phase::Abandoned { tick_count: 0 }, None);
     }
 
     fn get_lost_node(&self, context: &Context) -> Option<NodeId> {
@@ -122,6 +165,15 @@ impl GroupReplica {
         body: Body,
     ) -> Result<(), Error> {
         match (&mut self.phase, body) {
+            (Phase::Abandoned { .. }, _) => {}
+            (_, Body::Reply(Reply::Report { nonce, report }))
+                if self.force_monitor.has_nonce(nonce) =>
+            {
+                let is_rejected = self.force_monitor.handle_report(context, sender, &report);
+                if is_rejected {
+                    self.abandon_force(context);
+                }
+            }
             (_, Body::Reply(Reply::Superseded(incarnation)))
                 if incarnation > context.get_incarnation(context.node_id) =>
             {
@@ -159,7 +211,7 @@ impl GroupReplica {
         match &mut self.phase {
             Phase::Recovering(recovery) => recovery.schedule_retry(context, target),
             Phase::Running(running, _) => running.raft.handle_send_failure(context, target),
-            Phase::Idle | Phase::LoadingSnapshot(_) => {}
+            Phase::Idle | Phase::LoadingSnapshot(_) | Phase::Abandoned { .. } => {}
         }
     }
 

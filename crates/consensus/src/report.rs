@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::entry::{Entry, LogId, Snapshot, Vote};
+use crate::era::{get_era_start, get_first_term_of_era};
 use crate::wal::{GroupLog, HardState, LogBound};
 
 /// The size at which a report stops taking entries.
@@ -38,6 +39,7 @@ pub(crate) struct Report {
     pub is_running: bool,
     /// Present if the query asked for entries.
     pub page: Option<Page>,
+    pub fork_points: Vec<LogId>,
 }
 
 impl Report {
@@ -47,7 +49,28 @@ impl Report {
         let previous_voters =
             bound.as_ref().map(|it| log.list_previous_voters(&it.membership)).unwrap_or_default();
         let last_log_id = log.get_last_log_id();
-        Self { is_trusted, vote, last_log_id, bound, snapshot, previous_voters, ..Self::default() }
+        Self {
+            is_trusted,
+            vote,
+            last_log_id,
+            bound,
+            snapshot,
+            previous_voters,
+            fork_points: log.fork_points.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the log is more recent than the part of its era that a history with
+    /// `fork_points` contains. The entries of a force without an election do not count.
+    pub fn has_entries_after(&self, fork_points: &[LogId]) -> bool {
+        let is_force_entry = |term| term > 0 && term == get_first_term_of_era(term);
+        let mut log_ids = self.last_log_id.iter().chain(self.fork_points.iter().rev());
+        let last = self.last_log_id.and(log_ids.find(|log_id| !is_force_entry(log_id.term)));
+        last.is_some_and(|last| {
+            let era_start = get_era_start(last.term);
+            !fork_points.iter().any(|fork| get_era_start(fork.term) == era_start && last <= fork)
+        })
     }
 
     /// Adds the next entries of `log` that a log which ends at `cursor` lacks. If `log` does not

@@ -9,7 +9,7 @@ use crate::applied::LoadedState;
 use crate::configuration::MembershipChange;
 use crate::context::Context;
 use crate::entry::{EntryPayload, LogId, Payload, Snapshot};
-use crate::era::{get_era_end, get_era_start, iter_era_starts};
+use crate::era::{iter_earlier_era_ends, iter_era_starts};
 use crate::message::{Body, Reply, Request};
 use crate::proposal::{CommandWaiter, Demand, ReadWaiter};
 use crate::raft::Raft;
@@ -36,6 +36,8 @@ pub(crate) enum Operation {
     AdvanceMembership(MembershipChange, EntryResultSender),
     /// The sender is dropped when the transfer has ended, with any result.
     TransferLeadership(NodeId, oneshot::Sender<()>),
+    /// Steps down, so that the next leader has a term above this one.
+    SkipTerm(u64),
 }
 
 enum EntryWaiter {
@@ -151,6 +153,7 @@ impl RunningReplica {
                 self.raft.offer_leadership(context, target);
                 return self.transfer_waiters.push(sender);
             }
+            Operation::SkipTerm(term) => return self.raft.skip_term(context, term),
             Operation::AnnounceSnapshot(snapshot, sender) => {
                 let is_leader = self.check_leadership(snapshot.log_id.term);
                 (
@@ -198,11 +201,12 @@ impl RunningReplica {
         Ok(next.map(EntryPayload::Membership))
     }
 
-    /// Returns whether markers tell the sole voter of this era, and of each earlier one, of other voters.
+    /// Returns whether markers tell the sole voter of this era, and of each earlier one, of other voters,
+    /// and the voters of each earlier era of its end.
     fn ensure_era_marker(&self) -> bool {
-        let markers = &mut *self.shared.markers.lock();
-        let era_starts = iter_era_starts(self.raft.get_term());
-        era_starts.filter(|log_id| !markers.ensure_stored(*log_id)).count() == 0
+        let (markers, term) = (&mut *self.shared.markers.lock(), self.raft.get_term());
+        let log_ids = iter_era_starts(term).chain(iter_earlier_era_ends(term));
+        log_ids.filter(|log_id| !markers.ensure_stored(*log_id)).count() == 0
     }
 
     /// Lets an election replace `lost_node`, once each membership that it may hold has a marker.
@@ -268,8 +272,8 @@ impl RunningReplica {
         self.raft.handle_leader_tick(context);
         self.purge_log(context);
         if let Some(term) = self.get_serving_term() {
-            for start in iter_era_starts(term).filter(|it| *it != get_era_start(term)) {
-                self.shared.markers.lock().ensure_stored(get_era_end(start.term));
+            for log_id in iter_earlier_era_ends(term) {
+                self.shared.markers.lock().ensure_stored(log_id);
             }
         }
         self.serving_ticks = self.get_serving_term().map_or(0, |_| self.serving_ticks + 1);

@@ -76,6 +76,8 @@ pub enum RecoveryBlocker {
     UnavailableMarker,
     /// The log names no other replica, but a marker shows that the group has had other voters since.
     OutdatedSoleVoter,
+    /// The group was forced on another node, whose log may lack committed entries of this one.
+    EntriesAfterFork,
 }
 
 impl fmt::Display for RecoveryBlocker {
@@ -96,6 +98,11 @@ impl fmt::Display for RecoveryBlocker {
                 formatter,
                 "recovery is waiting for the group's later voters, because this disk is an older \
                  copy; start them, or run `lazypage cluster force` again if they are lost"
+            ),
+            Self::EntriesAfterFork => write!(
+                formatter,
+                "the group was forced on another node, whose log may lack commits of this replica; \
+                 to give them up, stop this node, move its directory away and start it again"
             ),
             Self::UnavailableMarker => write!(
                 formatter,

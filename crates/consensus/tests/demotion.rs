@@ -23,7 +23,23 @@ async fn demote_node_3() -> Fixture {
 async fn either_voter_recovers_from_the_other_alone() {
     for node_id in [1, 2] {
         let mut fixture = demote_node_3().await;
+        fixture.restart_node(node_id).await;
+        fixture.wait_for_commands(&[1, 2], &["a", "b"]).await;
+
+        // An empty disk may have lost the only record of node 3's promotion.
         fixture.restart_with_image(node_id, DiskImage::new()).await;
+        sleep(Duration::from_secs(2)).await;
+        fixture.assert_halted(&[1, 2]).await;
+        let replica = &fixture.replicas[&node_id];
+        assert_eq!(
+            replica.get_status().recovery_blocker,
+            Some(RecoveryBlocker::MissingVoters([3].into()))
+        );
+        wait_until(|| {
+            replica.declare_node_lost(3);
+            replica.get_status().is_recovered
+        })
+        .await;
         fixture.wait_for_leader(&[1, 2]).await.propose("c".into()).await.unwrap();
         fixture.wait_for_commands(&[1, 2], &["a", "b", "c"]).await;
     }

@@ -207,27 +207,6 @@ async fn entry_that_only_a_learner_holds_does_not_halt_the_group() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replicas_of_the_lost_majority_discard_their_state_when_they_return() {
-    let (mut fixture, _) = commit_without_node_3().await;
-    fixture.replicas[&1].create_snapshot().await.unwrap();
-    fixture.cluster.crash_node(3).await;
-    let host = fixture.cluster.restart_node(3).await;
-    host.force_group(GROUP_ID, Some("forced".into())).await.unwrap();
-    fixture.start_replica(3);
-    let leader = fixture.wait_for_leader(&[3]).await;
-    fixture.cluster.heal_network();
-    for node_id in [1, 2] {
-        leader.add_learner(node_id).await.unwrap();
-        let host = fixture.cluster.get_host(node_id);
-        let failure = tokio::time::timeout(Duration::from_secs(60), host.wait_for_failure()).await;
-        assert!(failure.is_ok(), "node {node_id}: {:?}", fixture.replicas[&node_id].get_status());
-        fixture.restart_node(node_id).await;
-    }
-    fixture.commit_on(3, "c").await;
-    fixture.wait_for_commands(&[1, 2, 3], &["a", "forced", "c"]).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn tombstone_of_a_rolled_back_replica_does_not_vouch() {
     let mut fixture = Fixture::start(5).await;
     fixture.commit_on(1, "a").await;

@@ -76,14 +76,9 @@ impl Consensus {
             PeerClient::new(&identity)
         };
         let network = PeerNetwork::new(raft_peers, guard.clone(), Service::Raft);
-        let marker_store = storage.map(|NodeStorage { store, ownership, store_client, .. }| {
+        let marker_store = storage.map(|NodeStorage { store, ownership, .. }| {
             let (store, ownership) = (store.clone(), ownership.clone());
-            Arc::new(MembershipMarkers {
-                store,
-                directory: directory.clone(),
-                ownership,
-                is_on_s3: store_client.is_none(),
-            }) as _
+            Arc::new(MembershipMarkers { store, directory: directory.clone(), ownership }) as _
         });
         let host_config =
             HostConfig { runtime: Some(runtime), marker_store, ..HostConfig::default() };

@@ -165,7 +165,10 @@ impl Agent {
                 // A later append may come from a leader whose newer topology assigns this node.
                 Some(_)
                     if is_confirmed
-                        && query_replicas(group_id).await.iter().any(|it| self.has_left(it))
+                        && query_replicas(group_id).await.iter().any(|status| {
+                            self.has_left(status)
+                                && !self.host.has_log_of_earlier_era(group_id, status.term)
+                        })
                         && confirmation_time > group.get_last_contact_time() =>
                 {
                     self.remove_replica(group_id).await

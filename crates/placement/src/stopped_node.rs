@@ -36,7 +36,7 @@ pub async fn bootstrap_cluster(
 pub async fn force_metadata_group(host: &Host, directory: &Directory) -> Result<(), Error> {
     directory.attach_log(host)?;
     let topology = directory.get_topology();
-    let result = host.force_group(METADATA_GROUP_ID, Some(encode_value(&topology))).await;
+    let result = host.overwrite_group(METADATA_GROUP_ID, encode_value(&topology)).await;
     directory.update_topology(topology.enter_era(result.map_err(Error::from_cause)?.get_era()));
     directory.save_topology().await.map_err(Error::from_cause)
 }

@@ -1,15 +1,14 @@
 """K5, first part.
 Input: a follower crashes, the other two nodes commit a row, and lose power. One of them restarts
 with a disk snapshot from before the commit, the other with an empty disk.
-Expected: (P1.3, X3) the row is kept, or the shard halts. No server can detect this case
-(journal/bug-k5-lost-disk-after-recover.md).
-Fault: the shard serves without the row, under the same volume id, and reuses its LSN.
+Expected: the limit of P1 for two bad disks (journal/bug-k5-lost-disk-after-recover.md). The shard
+serves without the row. The device that committed it gets `VolumeRecreated`, and its write is not applied.
 """
 
 import shutil
 import time
 
-from support import check_result, exit_with_status, start_s3_mock
+from support import capture_error, check_result, exit_with_status, start_s3_mock
 from support_known import ServeCluster
 
 
@@ -19,7 +18,6 @@ def run_scenario(is_rolled_back):
     leader_id, restored_id, lagging_id = cluster.list_nodes_leader_first()
     replica = cluster.open_replica(node_id=leader_id)
     cluster.copy_disk(restored_id, image := cluster.directory / "image")
-    volume_id = cluster.get_volume_info()["volume_id"]
     cluster.kill_nodes(lagging_id)
     assert replica.execute("INSERT INTO job(name) VALUES ('second')").status == "committed"
     cluster.kill_nodes()
@@ -28,15 +26,14 @@ def run_scenario(is_rolled_back):
         shutil.rmtree(cluster.get_disk(restored_id))
         image.rename(cluster.get_disk(restored_id))
     cluster.start_nodes()
-    names = cluster.read_job_names(timeout=20)
-    return names, isinstance(names, list) and cluster.get_volume_info().get(
-        "volume_id"
-    ) == volume_id
+    assert cluster.insert_job("other", timeout=20)
+    _, error = capture_error(replica.execute, "INSERT INTO job(name) VALUES ('third')")
+    return cluster.read_job_names(), type(error).__name__
 
 
 names, _ = run_scenario(is_rolled_back=False)
-check_result("control: one empty disk", names == ["first", "second"], names)
-names, has_same_id = run_scenario(is_rolled_back=True)
-is_correct = names != ["first"] or not has_same_id
-check_result("one older and one empty disk", is_correct, f"{names}, same volume id: {has_same_id}")
+check_result("control: one empty disk", names == ["first", "second", "other", "third"], names)
+result = run_scenario(is_rolled_back=True)
+is_correct = result == (["first", "other"], "VolumeRecreated")
+check_result("limit: one older and one empty disk", is_correct, result)
 exit_with_status()

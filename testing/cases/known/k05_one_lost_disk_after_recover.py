@@ -4,7 +4,6 @@ Input: node3 is down until it is demoted. node2 crashes, node3 returns, and the 
 10 s later, node1 starts with an empty disk and node2 with its intact one. node3 starts last, also intact.
 Object storage is (a) the S3 mock, which answers deletes with 503, or (b) three colocated stores.
 Expected: (P1.3, O10) one lost disk loses no commit: node1 and node2 wait for node3.
-(b) may be unfixable: every record of the recovery is on the lost disk or on machine 3.
 bb9feb3: node1 and node2 recover from each other under their old membership, and serve without
 the row. node3 may then discard it too.
 """

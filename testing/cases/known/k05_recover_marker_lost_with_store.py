@@ -1,9 +1,10 @@
-"""K5, a part that remains. It is a documented limit of P1.
+"""K5, without the marker.
 Input: three machines with stores. node3 is demoted, node2 is lost, and `cluster recover` gives node3 its
 vote. A row is committed. After a power loss, machine 1 starts empty and machine 2 returns. Machine 3
 stays down for longer than `dead_timeout`.
 Expected: (P1.3, O10) the shard does not serve without the row. In the control, store1 is intact.
-Fault: every record of the recovery is on the lost disk or on machine 3.
+It has the row once machine 3 has started.
+270b0c88: every record of the recovery is on the lost disk or on machine 3, so the shard serves.
 """
 
 import shutil
@@ -32,6 +33,9 @@ def run_scenario(name: str, is_store_lost: bool) -> None:
     time.sleep(50)
     names = cluster.read_job_names(timeout=15)
     check_result(name, names != ["first"], names)
+    cluster.start_nodes(3)
+    names = cluster.read_job_names(timeout=30)
+    check_result(f"{name}, after machine 3 starts", names == ["first", "second"], names)
     cluster.kill_nodes()
 
 

@@ -1,6 +1,6 @@
 """Input: as in consensus/old_voters_commit_after_force, but the forced node has never started.
 Expected: a commit is kept (P1.1, O12).
-Fault: only the forced node's disk records the force. The old voters acknowledge a write, and discard
+270b0c88: only the forced node's disk records the force. The old voters acknowledge a write, and discard
 it when they meet that node.
 """
 

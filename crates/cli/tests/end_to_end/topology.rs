@@ -204,9 +204,11 @@ fn node_restarts_while_another_is_dead() {
         cluster.start_process("node2").unwrap();
         cluster.wait_until_process_ready("node2").unwrap();
         wait_for_commits();
-        // Both voters hold every commit, so even an empty disk needs only the other voter.
+        // Both voters hold every commit, so an empty disk needs only the other voter, once the
+        // demoted node is declared lost.
         cluster.wipe_process("node3").unwrap();
         cluster.start_process("node3").unwrap();
+        cluster.cli.run_ok("cluster recover --lost-node node1 --timeout 120s");
         cluster.wait_until_process_ready("node3").unwrap();
     });
 }

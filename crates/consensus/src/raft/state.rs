@@ -175,6 +175,14 @@ impl Raft {
         self.lost_node = node_id;
     }
 
+    /// On the leader of `term` or of an earlier term of its era, steps down and enters the next one.
+    pub fn skip_term(&mut self, context: &Context, term: u64) {
+        if self.is_leader() && self.vote.term <= term {
+            // A term of another era is refused without effect.
+            _ = self.set_vote(context, Vote::new(term.saturating_add(1), context.node_id));
+        }
+    }
+
     pub fn take_offered_snapshot(&mut self) -> Option<Snapshot> {
         self.offered_snapshot.take()
     }

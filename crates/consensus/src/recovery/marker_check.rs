@@ -9,7 +9,7 @@ use crate::era::{get_era_end, get_era_start};
 use crate::markers::{MarkerRequest, Markers};
 
 /// The number of heartbeat intervals for which one of two voters waits for the marker, if its log is
-/// intact and a longer wait could delay a restart beside a dead machine.
+/// intact and the other voter is running.
 const OPTIONAL_LOAD_INTERVALS: u32 = 5;
 
 /// The search for the marker of one membership.
@@ -57,9 +57,9 @@ impl MarkerCheck {
         self.loads.iter().any(|load| load.get_result() == Some(&true))
     }
 
-    /// Returns whether a force has ended the era, and neither of the two voters was replaced.
-    pub fn has_only_force_marker(&self) -> bool {
-        self.loads.iter().map(|load| load.get_result()).eq([Some(&false), Some(&true)])
+    /// Returns whether object storage has answered that neither of the two voters was replaced.
+    pub fn denies_replacement(&self) -> bool {
+        self.loads[0].get_result() == Some(&false)
     }
 
     /// Returns whether the recovery must still wait for the result.

@@ -17,10 +17,12 @@
 //! No bound is ever lowered: see `journal/raft-recovery.md`.
 
 mod bound_monitor;
+mod force_monitor;
 mod log_copy;
 mod marker_check;
 mod queries;
 mod reports;
 
 pub(crate) use bound_monitor::BoundMonitor;
+pub(crate) use force_monitor::ForceMonitor;
 pub(crate) use queries::{Recovery, send_report};

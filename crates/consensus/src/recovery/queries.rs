@@ -44,7 +44,7 @@ pub(crate) struct Recovery {
     /// Proves that a report was built after this recovery began.
     nonce: u64,
     reports: Reports,
-    last_log_id: Option<LogId>,
+    own_report: Report,
     /// When each node that has been asked is asked again.
     retry_times: BTreeMap<NodeId, Instant>,
     answered_nodes: BTreeSet<NodeId>,
@@ -53,7 +53,8 @@ pub(crate) struct Recovery {
     blocked_time: Instant,
     copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
-    marker_blocker: Option<RecoveryBlocker>,
+    /// What blocks the recovery, other than missing reports.
+    blocker: Option<RecoveryBlocker>,
 }
 
 impl Recovery {
@@ -62,15 +63,15 @@ impl Recovery {
         let own_report = context.read_log(Report::from_log);
         Self {
             nonce: rand::random(),
-            last_log_id: own_report.last_log_id,
-            reports: Reports::new(context.node_id, own_report),
+            reports: Reports::new(context.node_id, own_report.clone()),
+            own_report,
             retry_times: BTreeMap::new(),
             answered_nodes: BTreeSet::new(),
             running_nodes: BTreeSet::new(),
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
             copy: None,
             marker_check: None,
-            marker_blocker: None,
+            blocker: None,
         }
     }
 
@@ -96,8 +97,7 @@ impl Recovery {
         peers.retain(|node_id| {
             !self.reports.is_vouching(node_id) || self.get_copy_cursor(*node_id).is_some()
         });
-        is_delayed
-            .then(|| self.marker_blocker.clone().unwrap_or(RecoveryBlocker::MissingVoters(peers)))
+        is_delayed.then(|| self.blocker.clone().unwrap_or(RecoveryBlocker::MissingVoters(peers)))
     }
 
     /// Returns the log id after which entries are awaited from `node_id`, if any are.
@@ -110,7 +110,7 @@ impl Recovery {
         let holder = self.reports.find_sole_holder();
         if self.copy.as_ref().map(|copy| (copy.source, copy.target)) != holder {
             let start_copy = |((source, target), own_last)| LogCopy::new(source, target, own_last);
-            self.copy = holder.zip(self.last_log_id).map(start_copy);
+            self.copy = holder.zip(self.own_report.last_log_id).map(start_copy);
             self.retry_times
                 .retain(|node_id, _| self.copy.as_ref().is_none_or(|it| it.source != *node_id));
         }
@@ -138,7 +138,10 @@ impl Recovery {
         nonce: u64,
         mut report: Report,
     ) {
-        if nonce == self.nonce {
+        if nonce == self.nonce && self.reports.has_left_era(sender, &report) {
+            // `sender` has abandoned its force, for which the other reports were dropped.
+            *self = Self::new(context);
+        } else if nonce == self.nonce {
             self.answered_nodes.insert(sender);
             match report.is_running {
                 true => self.running_nodes.insert(sender),
@@ -166,9 +169,13 @@ impl Recovery {
         seed_nodes: &BTreeSet<NodeId>,
         lost_node: Option<NodeId>,
     ) -> bool {
-        self.marker_blocker = None;
+        self.blocker = None;
         if let Some(node_id) = lost_node.filter(|it| self.get_copy_cursor(*it).is_some()) {
             self.reports.remove_report(node_id);
+        }
+        if self.reports.would_discard_entries(&self.own_report) {
+            self.blocker = Some(RecoveryBlocker::EntriesAfterFork);
+            return false;
         }
         let Some(membership) = self.reports.get_newest_membership() else { return false };
         MarkerCheck::follow_membership(&mut self.marker_check, context, markers, membership);
@@ -180,7 +187,7 @@ impl Recovery {
             let is_sole_voter = voters.len() == 1;
             // A lost learner may have replaced one of two voters, which only the marker reveals.
             let lost_node = lost_node.filter(|node_id| {
-                is_sole_voter || voters.contains(node_id) || check.has_only_force_marker()
+                is_sole_voter || voters.contains(node_id) || check.denies_replacement()
             });
             let has_answered = |node_id| {
                 node_id == context.node_id
@@ -190,19 +197,24 @@ impl Recovery {
             let have_members_answered = self.iter_possible_voters().all(has_answered);
             // A sole voter may have added any node. One of two can be replaced only by a member.
             if is_sole_voter || !have_members_answered {
-                // Two starting voters need the storage for their snapshots anyway.
-                let is_required = is_sole_voter
-                    || !self.reports.is_vouching(&context.node_id)
-                    || (markers.is_independent() && voters.is_disjoint(&self.running_nodes));
+                // A restart beside a running voter must not depend on object storage.
+                let is_intact = self.reports.is_vouching(&context.node_id);
+                let is_required =
+                    is_sole_voter || !is_intact || voters.is_disjoint(&self.running_nodes);
                 if check.is_pending(context.now, is_required) {
-                    self.marker_blocker = Some(RecoveryBlocker::UnavailableMarker);
+                    self.blocker = Some(RecoveryBlocker::UnavailableMarker);
                 } else if check.is_found() && membership.configuration.nodes.len() == 1 {
                     // A sole voter commits a learner before it stores the marker.
-                    self.marker_blocker = Some(RecoveryBlocker::OutdatedSoleVoter);
+                    self.blocker = Some(RecoveryBlocker::OutdatedSoleVoter);
                 }
                 let have_all_answered =
                     have_members_answered && seed_nodes.iter().copied().all(has_answered);
-                if self.marker_blocker.is_some() || (check.is_found() && !have_all_answered) {
+                // The marker may have been lost together with this node's log.
+                let needs_members = !is_sole_voter && !is_intact;
+                if self.blocker.is_some()
+                    || needs_members
+                    || (check.is_found() && !have_all_answered)
+                {
                     return false;
                 }
             }

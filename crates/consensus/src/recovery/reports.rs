@@ -73,6 +73,24 @@ impl Reports {
         }
     }
 
+    /// Returns whether `report` is of an earlier era than the previous one of `node_id`.
+    pub fn has_left_era(&self, node_id: NodeId, report: &Report) -> bool {
+        self.by_node
+            .get(&node_id)
+            .is_some_and(|previous| get_era(report.vote) < get_era(previous.vote))
+    }
+
+    fn get_fork_points(&self) -> &[LogId] {
+        let candidates = self.by_node.values().map(|report| &report.fork_points[..]);
+        candidates.max_by_key(|fork_points| fork_points.len()).unwrap_or_default()
+    }
+
+    /// Returns whether the recovery would discard entries of `own_report` that a force has dropped.
+    pub fn would_discard_entries(&self, own_report: &Report) -> bool {
+        !self.by_node.contains_key(&self.node_id)
+            && own_report.has_entries_after(self.get_fork_points())
+    }
+
     fn get_newest_era(&self) -> u64 {
         self.by_node.values().map(|report| get_era(report.vote)).max().unwrap_or(0)
     }
@@ -176,7 +194,7 @@ impl Reports {
     }
 
     /// Returns the records that complete the recovery of `log`.
-    pub fn build_records(&self, log: &GroupLog, copy: Option<&LogCopy>) -> [Record; 2] {
+    pub fn build_records(&self, log: &GroupLog, copy: Option<&LogCopy>) -> Vec<Record> {
         let mut snapshot = None;
         for report in self.by_node.values() {
             report.snapshot.iter().for_each(|reported| reported.merge_into(&mut snapshot));
@@ -196,7 +214,11 @@ impl Reports {
         };
         let vote = Some(self.select_vote());
         let state = HardState { vote, purged, snapshot, bound, is_trusted: true };
-        [entries, Record::State(Box::new(state))]
+        let mut records = vec![entries, Record::State(Box::new(state))];
+        if self.get_fork_points() != log.fork_points {
+            records.push(Record::ForkPoints(self.get_fork_points().to_vec()));
+        }
+        records
     }
 }
 

@@ -22,10 +22,6 @@ impl MarkerStore for MemoryMarkerStore {
         Ok(self.0.lock().contains(&id))
     }
 
-    fn is_independent(&self) -> bool {
-        true
-    }
-
     fn may_lack_markers(&self) -> bool {
         false
     }

@@ -44,12 +44,16 @@ pub(crate) enum Record {
     Snapshot(Box<Snapshot>),
     /// Replaces the incarnations of the nodes that it names.
     Incarnations(Incarnations),
+    /// Replaces [`GroupLog::fork_points`].
+    ForkPoints(Vec<LogId>),
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GroupLog {
     pub state: HardState,
     pub incarnations: Incarnations,
+    /// For each force in this log's history, in order, the last entry before it.
+    pub fork_points: Vec<LogId>,
     /// Consecutive entries, each with the segment that holds it.
     entries: VecDeque<(u64, Entry)>,
     entry_bytes: usize,
@@ -68,6 +72,7 @@ impl GroupLog {
             Record::Purge(log_id) => self.state.purged = self.state.purged.max(Some(log_id)),
             Record::Snapshot(snapshot) => snapshot.merge_into(&mut self.state.snapshot),
             Record::Incarnations(incarnations) => self.incarnations.extend(incarnations),
+            Record::ForkPoints(fork_points) => self.fork_points = fork_points,
         }
         let purged_index = self.state.purged.map(|log_id| log_id.index);
         while let Some((_, entry)) =

@@ -138,6 +138,9 @@ impl State {
             if !log.incarnations.is_empty() {
                 items.push(Item::Record(group_id, Record::Incarnations(log.incarnations.clone())));
             }
+            if !log.fork_points.is_empty() {
+                items.push(Item::Record(group_id, Record::ForkPoints(log.fork_points.clone())));
+            }
         }
         items.into_iter().for_each(|item| self.write_item(item));
         let obsolete_segments = (self.first_segment..first_segment).collect();

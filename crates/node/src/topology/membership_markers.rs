@@ -19,7 +19,6 @@ pub struct MembershipMarkers {
     pub store: Arc<dyn ObjectStore>,
     pub directory: Arc<Directory>,
     pub ownership: Ownership,
-    pub is_on_s3: bool,
 }
 
 impl fmt::Debug for MembershipMarkers {
@@ -60,10 +59,6 @@ impl MarkerStore for MembershipMarkers {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
-    }
-
-    fn is_independent(&self) -> bool {
-        self.is_on_s3
     }
 
     fn may_lack_markers(&self) -> bool {

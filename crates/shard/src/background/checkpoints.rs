@@ -25,6 +25,9 @@ impl Shard {
             }
         };
         while self.finish_step("checkpoint", self.confirm_storage_writer().await).await.is_none() {}
+        while self.group.awaits_second_voter() {
+            sleep(self.get_poll_interval()).await;
+        }
         let interval_ms = convert_to_millis(config.checkpoint_interval);
         let snapshot_index = self.group.get_metrics().snapshot_index;
         let previous_clock_ms = self.group.get_state_machine().get_checkpoint_clock(snapshot_index);
@@ -83,6 +86,8 @@ impl Shard {
         let term = self.get_serving_term()?;
         let generation = self.ensure_generation(term).await?;
         self.confirm_storage_writer().await?;
+        // The checkpoint of a provisional force would outrank those of the old voters.
+        self.check_second_voter()?;
         self.flush_intact_tails().await?;
         let watermark = self.names.get_watermark(generation.current, term);
         self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;
