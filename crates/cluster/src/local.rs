@@ -305,7 +305,7 @@ impl LocalCluster {
     }
 
     /// Makes a new cluster of nodes whose data is all lost, keeping the keys and the stores.
-    /// [`Admin::rebuild_cluster`] then recovers the volumes.
+    /// `lazypage cluster rebuild` then recovers the volumes.
     pub fn bootstrap_lost_nodes(&self) -> Result<()> {
         let _lock = self.layout.lock_cluster()?;
         if self.list_rebuild_markers().iter().all(|path| path.exists()) {

@@ -48,7 +48,7 @@ pub use planner::{Observation, plan_topology};
 pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};
 pub use service::{Placement, ShardHost};
 pub use stopped_node::{bootstrap_cluster, force_metadata_group};
-pub use storage_state::{RevocationState, StorageState, Update};
+pub use storage_state::{DeleteDeferral, RevocationState, StorageState, Update};
 pub use topology::{
     Assignment, Change, MAX_REVOKED_DEVICES, METADATA_GROUP_ID, Node, NodeAddress, NodeState,
     Topology,

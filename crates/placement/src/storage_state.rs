@@ -34,6 +34,18 @@ pub struct StorageState {
     pub addresses: StorageAddresses,
     /// Identifies the cluster's set of `lazypage store` processes. It never changes.
     pub store_set_id: Option<[u8; 16]>,
+    /// Whether the objects that existed at the last start of all nodes are still kept.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub deferral: DeleteDeferral,
+}
+
+/// After a start of all nodes, their disks may be older images, so they delete no existing object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteDeferral {
+    /// The Unix time in milliseconds at which the deferral ends. `None` after an activation.
+    pub end_ms: Option<u64>,
+    /// The number of applied [`Update::EndDeferral`]s.
+    pub activation_count: u64,
 }
 
 /// Orders the topology's revocations and their records in object storage.
@@ -94,6 +106,18 @@ pub enum Update {
     ProposeStoreSetId([u8; 16]),
     /// An operator has activated the cluster through the node at this peer address.
     ConfirmAddress(String),
+    /// Begins a deferral of deletes.
+    BeginDeferral {
+        /// Its value when the node started. A later activation covers that start.
+        activation_count: u64,
+        /// The minimum for [`DeleteDeferral::end_ms`].
+        end_ms: u64,
+    },
+    /// An operator has declared that no other copy of the nodes' disks will run again.
+    EndDeferral {
+        /// Its value before the declaration, so that a duplicate ends no later deferral.
+        activation_count: u64,
+    },
 }
 
 impl Topology {
@@ -131,6 +155,19 @@ impl Topology {
                 storage.addresses.record_report(node_id, address, evidence, &host_ids);
             }
             Update::ConfirmAddress(address) => _ = storage.confirmed_addresses.insert(address),
+            Update::BeginDeferral { activation_count, end_ms } => {
+                if activation_count == storage.deferral.activation_count {
+                    // The end identifies a deferral, so it grows even if a clock is behind.
+                    let next_end_ms = storage.deferral.end_ms.map(|end| end.saturating_add(1));
+                    storage.deferral.end_ms = next_end_ms.max(Some(end_ms));
+                }
+            }
+            Update::EndDeferral { activation_count } => {
+                if activation_count == storage.deferral.activation_count {
+                    let activation_count = activation_count.wrapping_add(1);
+                    storage.deferral = DeleteDeferral { end_ms: None, activation_count };
+                }
+            }
             Update::ProposeStoreSetId(id) => _ = storage.store_set_id.get_or_insert(id),
             Update::RaiseRevocationSequence(sequence) => {
                 revocations.sequence = revocations.sequence.max(sequence);
@@ -186,6 +223,24 @@ mod tests {
         ] {
             topology.apply_update(Update::VoteForClaim(node_id, claim.into()));
             assert_eq!(topology.storage.claim.as_deref(), expected);
+        }
+    }
+
+    #[test]
+    fn delayed_updates_neither_begin_nor_end_a_deferral() {
+        let mut topology = build_topology();
+        let build_begin =
+            |activation_count, end_ms| Update::BeginDeferral { activation_count, end_ms };
+        for (update, expected_end_ms) in [
+            (build_begin(0, 100), Some(100)),
+            (build_begin(0, 50), Some(101)),
+            (Update::EndDeferral { activation_count: 0 }, None),
+            (build_begin(0, 200), None),
+            (build_begin(1, 300), Some(300)),
+            (Update::EndDeferral { activation_count: 0 }, Some(300)),
+        ] {
+            topology.apply_update(update);
+            assert_eq!(topology.storage.deferral.end_ms, expected_end_ms);
         }
     }
 

@@ -52,7 +52,7 @@ pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
-pub use ownership::{ClusterId, ClusterMetadata, Ownership};
+pub use ownership::{ClusterId, ClusterMetadata, Ownership, Takeover};
 pub use records::MAX_RECORDED_ROWS_BYTES;
 pub use revocations::{RevocationListing, StoredRevocations};
 pub use shard::{Pending, Shard};

@@ -71,7 +71,8 @@ pub struct ShardMachine {
     /// Set by a command that this build cannot decode, or by a forced state whose objects are gone.
     /// No later command is applied.
     halt_error: OnceLock<Error>,
-    checkpoint_sequence: AtomicU64,
+    /// The sequence of this replica's next checkpoint.
+    pub(crate) checkpoint_sequence: AtomicU64,
     /// The checkpoint that this replica read last.
     pub(crate) loaded_checkpoint: Mutex<Option<CheckpointId>>,
     /// Set from a forced recovery until some leader has verified the objects of the state.

@@ -64,7 +64,7 @@ def rebuild_cluster(cluster: TunedCluster) -> list[str]:
     delete_node_directories(cluster, *cluster.machine_ids)
     cluster.start_machines(*cluster.machine_ids, flags=["--bootstrap"])
     wait_until(lambda: cluster.run_client("volume", "list").returncode == 0)
-    cluster.run_client("cluster", "rebuild")
+    cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped")
     failures = list_unreadable_volumes(cluster)
     cluster.stop_machines(*cluster.machine_ids)
     return failures

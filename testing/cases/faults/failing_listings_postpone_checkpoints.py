@@ -33,7 +33,10 @@ def run_scenario(restarts_nodes: bool) -> tuple[bool, str]:
     shutil.rmtree(cluster.directory / "data")
     cluster.start_nodes(flags=["--bootstrap"])
     cluster.wait_until_ready()
-    assert cluster.run_client("cluster", "rebuild", timeout=30).returncode == 0
+    assert (
+        cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", timeout=30).returncode
+        == 0
+    )
     names = cluster.read_job_names()
     return names == ["first", "second"], f"{names}; before the loss, {is_ready=}"
 

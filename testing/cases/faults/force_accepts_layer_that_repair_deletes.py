@@ -85,7 +85,7 @@ def run_scenario(is_forced: bool) -> tuple[bool, str]:
     delete_directories(cluster, "node1", "node3", *(["node2", "node4"] if is_forced else []))
     cluster.start_machines(*cluster.machine_ids, flags=["--bootstrap"])
     wait_until(lambda: cluster.run_client("volume", "list").returncode == 0)
-    exit_code = cluster.run_client("cluster", "rebuild").returncode
+    exit_code = cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped").returncode
     error = find_export_error()
     return error is None, f"{description}the rebuild exits {exit_code}, error {error}"
 

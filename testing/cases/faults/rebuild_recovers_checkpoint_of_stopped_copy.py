@@ -40,7 +40,9 @@ def run_scenario(runs_copy: bool) -> tuple[bool, str]:
     shutil.rmtree(original.directory / "data")
     original.start_nodes(flags=["--bootstrap"])
     original.wait_until_ready()
-    exit_code = original.run_client("cluster", "rebuild", timeout=30).returncode
+    exit_code = original.run_client(
+        "cluster", "rebuild", "--old-cluster-is-stopped", timeout=30
+    ).returncode
     names = original.read_job_names()
     return names == ["first", "second"], f"the rebuild exits {exit_code}, and the rows are {names}"
 

@@ -20,7 +20,9 @@ def rebuild_cluster(cluster: ServeCluster) -> int:
     shutil.rmtree(cluster.directory / "data")
     cluster.start_nodes(flags=["--bootstrap"])
     cluster.wait_until_ready()
-    return cluster.run_client("cluster", "rebuild", timeout=30).returncode
+    return cluster.run_client(
+        "cluster", "rebuild", "--old-cluster-is-stopped", timeout=30
+    ).returncode
 
 
 def collect_garbage(cluster: ServeCluster, volume: str) -> None:
@@ -55,7 +57,7 @@ def run_scenario(first_rebuild: str) -> tuple[bool, str]:
     exit_code = rebuild_cluster(cluster)
     cluster.run_client("gc", "jobs")
     s3_mock.objects[checkpoint_name] = checkpoint
-    cluster.run_client("cluster", "rebuild", timeout=30)
+    cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", timeout=30)
     names = cluster.read_job_names()
     description = f"the rebuild exits {exit_code}; after a repetition with the checkpoint: {names}"
     return exit_code == 1 and names == ["first", "second"], description

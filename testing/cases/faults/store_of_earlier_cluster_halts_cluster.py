@@ -23,7 +23,7 @@ def run_old_cluster(cluster: Deployment, history: str) -> None:
         cluster.kill_machines()
         cluster.move_node_directories()
         cluster.start_machines("--bootstrap")
-        cluster.run_client("cluster", "rebuild", check=True)
+        cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", check=True)
     elif history == "replaced":
         for machine_id in (1, 2):
             cluster.start_machine(cluster.add_machine())

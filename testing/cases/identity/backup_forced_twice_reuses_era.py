@@ -1,6 +1,6 @@
-"""Input: node1 is forced and serves alone, with some restarts. It is then restored from a backup made
-before the force, forced again, and gets a commit with an empty node2. Finally both disks are lost, and
-the cluster is rebuilt.
+"""Input: node1 is forced and serves alone, with some restarts. It stores a checkpoint without the
+marker of a second voter, as in release 0.3.0. It is then restored from a backup made before the force,
+forced again, and gets a commit with an empty node2. Finally both disks are lost, and the cluster is rebuilt.
 Object storage refuses deletes, so the backup's checkpoint remains.
 Expected: (O13) the rebuild has the last checkpointed commit. The node may ask for another force.
 Fault: both forces use the same terms, so the checkpoints of the first outrank those of the second.
@@ -49,9 +49,14 @@ def run_scenario(name: str, is_restored: bool) -> None:
         cluster.kill_nodes()
         cluster.start_nodes(1)
     previous_keys = list_objects(s3_mock, "checkpoints").keys()
+    shutil.rmtree(cluster.get_disk(2))
+    cluster.start_nodes(2)  # A provisional force stores no checkpoint.
     cluster.run_client("gc", "jobs")  # It stores a checkpoint, and fails to delete the others.
     assert wait_until(lambda: list_objects(s3_mock, "checkpoints").keys() - previous_keys, 60)
     cluster.kill_nodes()
+    for key in list_objects(s3_mock, "memberships"):
+        if key.endswith("0" * 16):
+            del s3_mock.objects[key]
     if is_restored:
         shutil.rmtree(cluster.get_disk(1))
         backup_directory.rename(cluster.get_disk(1))
@@ -69,7 +74,7 @@ def run_scenario(name: str, is_restored: bool) -> None:
     cluster.kill_nodes()
     shutil.rmtree(cluster.directory / "data")
     cluster.start_nodes(flags=["--bootstrap"])
-    output = cluster.run_client("cluster", "rebuild", timeout=60).stdout
+    output = cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", timeout=60).stdout
     check_result(name, "second-force" in output, output)
     cluster.kill_nodes()
 

@@ -1,5 +1,5 @@
-"""Input: a local cluster of release 0.2.0 loses its nodes' directories. The operator runs `cluster
-rebuild --data-dir`, which asks for --force, and repeats the command with that option.
+"""Input: a local cluster of release 0.1.0 loses its nodes' directories. The operator runs `cluster
+rebuild --data-dir`, which asks for the revoked devices, and repeats the command with that option.
 Expected: a refused rebuild has changed nothing, and can be repeated (O14, O15).
 Fault: the refused command leaves an empty cluster running. The repetition is refused, and after
 `cluster down` again, since the new directories "may hold commits".
@@ -20,14 +20,14 @@ from support import (
 )
 from support_operator import get_release_directory
 
-RELEASE_EXECUTABLE = get_release_directory().with_name("release-0.2.0") / "lazypage"
+RELEASE_EXECUTABLE = get_release_directory() / "lazypage"
 
 
 def run_old_command(*arguments: str) -> None:
     subprocess.run([RELEASE_EXECUTABLE, *arguments], capture_output=True, check=True)
 
 
-for name, is_forced_at_once in (("control: --force at once", True), ("a repetition", False)):
+for name, is_repeated in (("control: the option at once", False), ("a repetition", True)):
     directory = Path(tempfile.mkdtemp()) / "cluster"
     directory_flag, config_flag = f"--data-dir={directory}", f"--config={directory}/client.toml"
     cleanup_stack.callback(run_lazypage, "cluster", "down", directory_flag)
@@ -37,8 +37,9 @@ for name, is_forced_at_once in (("control: --force at once", True), ("a repetiti
     run_old_command("cluster", "down", directory_flag)
     for node_id in (1, 2, 3):
         shutil.rmtree(directory / "data" / f"node{node_id}")
-    result = None if is_forced_at_once else run_lazypage("cluster", "rebuild", directory_flag)
-    if result is None or "--force" in result.stderr:
-        result = run_lazypage("cluster", "rebuild", "--force", directory_flag)
+    arguments = ("cluster", "rebuild", "--force", directory_flag)
+    if is_repeated:
+        assert "--no-revoked-devices" in run_lazypage(*arguments).stderr
+    result = run_lazypage(*arguments, "--no-revoked-devices")
     check_result(name, result.returncode == 0 and "jobs" in result.stdout, describe_exit(result))
 exit_with_status()

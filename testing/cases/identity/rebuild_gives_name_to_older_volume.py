@@ -21,7 +21,7 @@ def replace_nodes(deployment: Deployment) -> None:
 
 def run_rebuild(deployment: Deployment) -> tuple[int, list[str]]:
     """Returns the exit code and the reason of each failure."""
-    result = deployment.run_client("cluster", "rebuild", "--json")
+    result = deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped", "--json")
     return result.returncode, [it["reason"] for it in json.loads(result.stdout)["failures"]]
 
 

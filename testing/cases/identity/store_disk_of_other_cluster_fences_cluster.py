@@ -16,7 +16,9 @@ cluster.kill_nodes()
 for node_id in NODE_IDS:
     shutil.rmtree(cluster.get_disk(node_id))
 cluster.start_nodes(flags=["--bootstrap"])
-assert cluster.run_client("cluster", "rebuild", timeout=60).returncode == 0
+assert (
+    cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", timeout=60).returncode == 0
+)
 cluster.kill_nodes()
 other_directory = (cluster.directory / "data").rename(cluster.directory / "other")
 

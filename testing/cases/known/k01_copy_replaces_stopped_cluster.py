@@ -56,7 +56,9 @@ def run_scenario(variant):
     shutil.rmtree(original.directory / "data")
     original.start_nodes(flags=["--bootstrap"])
     original.wait_until_ready()
-    rebuild = original.run_client("cluster", "rebuild", "--json", timeout=30)
+    rebuild = original.run_client(
+        "cluster", "rebuild", "--old-cluster-is-stopped", "--json", timeout=30
+    )
     failures = json.loads(rebuild.stdout).get("failures")
     return False, f"{names[:30]}; after a rebuild: {original.read_job_names()}; {failures=}"
 

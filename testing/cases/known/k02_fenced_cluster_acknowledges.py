@@ -1,19 +1,18 @@
-"""K2.
-Input: a running cluster gets 503 from object storage. A second cluster, which can reach the bucket,
-runs `cluster rebuild` without --force. The first cluster receives a write 15 s after that returns.
-Expected: (O15, B1, S1) the write is acknowledged. The rebuild fails and the first cluster keeps the
-row, or the second cluster has it.
-bb9feb3: the rebuild succeeds and the write is acknowledged. Once storage answers again, the first
-cluster refuses every request, and the second lacks the row.
+"""K2 (journal/bug-k2-takeover-during-outage.md).
+Input: a second cluster runs `cluster rebuild` on the bucket of a running one, which may get 503 from
+object storage. The first cluster receives a write 15 s after that returns.
+Expected: (O15, B1, S1) the rebuild fails and the first cluster keeps the row, unless the operator has
+wrongly declared an isolated cluster stopped. That limit loses the row, and fences the first cluster.
+bb9feb3: the rebuild succeeds without a declaration.
 """
 
 import time
 
-from support import capture_error, check_result, exit_with_status
+from support import capture_error, check_result, exit_with_status, wait_until
 from support_known import ServeCluster, start_s3_endpoint
 
 
-def run_scenario(name, has_outage, has_rebuild=True):
+def run_scenario(name: str, has_outage: bool, flags: list[str], expected_exit_code: int) -> None:
     owner_endpoint = start_s3_endpoint()
     owner = ServeCluster(owner_endpoint).bootstrap_with_jobs()
     owner.run_client("gc", "jobs")
@@ -23,22 +22,25 @@ def run_scenario(name, has_outage, has_rebuild=True):
     successor.start_nodes(flags=["--bootstrap"])
     successor.wait_until_ready()
     owner_endpoint.request_hook = lambda method, path: 503 if has_outage else None
-    is_rebuilt = (
-        has_rebuild and successor.run_client("cluster", "rebuild", timeout=30).returncode == 0
-    )
-    time.sleep(15 if has_rebuild else 30)
-    is_acknowledged = not capture_error(replica.execute, "INSERT INTO job VALUES ('second', 0)")[1]
+    exit_code = successor.run_client("cluster", "rebuild", *flags, timeout=30).returncode
+    time.sleep(15 if flags else 30)
+    _, error = capture_error(replica.execute, "INSERT INTO job VALUES ('second', 0)")
     has_outage = False
-    names = (successor if is_rebuilt else owner).read_job_names()
-    time.sleep(10 if is_rebuilt else 0)
-    actual = f"{is_rebuilt=}, {is_acknowledged=}, {names=}; first cluster: "
-    actual += str(owner.read_job_names(timeout=3))
-    check_result(name, is_acknowledged and names == ["first", "second"], actual)
+    if expected_exit_code:
+        names = owner.read_job_names()
+        is_correct = error is None and names == ["first", "second"]
+    else:
+        names = successor.read_job_names()
+        is_fenced = wait_until(lambda: isinstance(owner.read_job_names(timeout=3), str), 30)
+        is_correct = is_fenced and names == ["first"]
+    actual = f"{exit_code=}, {error=}, {names=}"
+    check_result(name, exit_code == expected_exit_code and is_correct, actual)
     owner.kill_nodes()
     successor.kill_nodes()
 
 
-run_scenario("control: the owner reaches storage", has_outage=False)
-run_scenario("control: a commit during a storage outage", has_outage=True, has_rebuild=False)
-run_scenario("the owner cannot reach storage", has_outage=True)
+DECLARATION = ["--old-cluster-is-stopped"]
+run_scenario("control: the owner answers the challenge", False, DECLARATION, 1)
+run_scenario("an isolated owner, without a declaration", True, [], 2)
+run_scenario("limit: an isolated owner is declared stopped", True, DECLARATION, 0)
 exit_with_status()

@@ -40,7 +40,7 @@ def run_scenario(has_burst):
     shutil.rmtree(cluster.directory / "data")
     cluster.start_nodes(flags=["--bootstrap"])
     cluster.wait_until_ready()
-    cluster.run_client("cluster", "rebuild", timeout=30)
+    cluster.run_client("cluster", "rebuild", "--old-cluster-is-stopped", timeout=30)
     names = cluster.read_job_names()
     return "last" in names, f"{names}, {checkpoint_size=}"
 

@@ -38,7 +38,7 @@ def check_rebuild(label, is_restored_first):
     with s3_mock.lock:
         s3_mock.objects.update(saved_objects)
 
-    result = deployment.run_client("cluster", "rebuild")
+    result = deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped")
     rows = deployment.run_sql("jobs", "SELECT * FROM job", "--timeout=5s")
     is_recovered = rows == [["pump"]]
     actual = f"{describe_exit(result)[:60]}; {rows}"

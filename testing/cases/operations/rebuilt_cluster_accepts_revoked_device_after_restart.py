@@ -41,7 +41,7 @@ deployment.stop_machines()
 deployment.move_node_directories()
 for machine_id in deployment.base_ports:
     deployment.start_machine(machine_id, "--bootstrap")
-get_json("cluster", "rebuild")
+get_json("cluster", "rebuild", "--old-cluster-is-stopped")
 assert deployment.wait_until_ready()
 time.sleep(4)  # Every node reads the new owner record.
 get_json("device", "revoke", "control")

@@ -33,11 +33,14 @@ for label, is_interrupted in (("control, one run", False), ("interrupted and rep
     for machine_id in deployment.base_ports:
         deployment.start_machine(machine_id, "--bootstrap")
     if is_interrupted:
-        process = subprocess.Popen([EXECUTABLE, "cluster", "rebuild"], stdout=subprocess.DEVNULL)
+        process = subprocess.Popen(
+            [EXECUTABLE, "cluster", "rebuild", "--old-cluster-is-stopped"],
+            stdout=subprocess.DEVNULL,
+        )
         wait_until(lambda: any("/challenges/" in name for name in list(s3_mock.objects)))
         time.sleep(4)
         process.send_signal(signal.SIGTERM)
         process.wait()
-    result = deployment.run_client("cluster", "rebuild")
+    result = deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped")
     check_result(f"{label}: the rebuild succeeds", result.returncode == 0, describe_exit(result))
 exit_with_status()

@@ -26,7 +26,7 @@ def replace_nodes(deployment):
 
 def run_rebuild(deployment):
     """Returns the exit code, the names of the recovered volumes, and those under `failures`."""
-    result = deployment.run_client("cluster", "rebuild", "--json")
+    result = deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped", "--json")
     report = json.loads(result.stdout)
     names = sorted(volume["name"] for volume in report.get("volumes", []))
     return result.returncode, names, [failure["volume"] for failure in report.get("failures", [])]

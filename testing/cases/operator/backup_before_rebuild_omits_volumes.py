@@ -69,7 +69,7 @@ names = run_backup()
 check_result("a backup before the rebuild is complete or fails", names in (None, VOLUMES), names)
 
 layer_reads_enabled.clear()
-rebuild = start_call(get_json, "cluster", "rebuild")
+rebuild = start_call(get_json, "cluster", "rebuild", "--old-cluster-is-stopped")
 assert wait_until(
     lambda: any(
         not run_lazypage("volume", "info", it, "--timeout=1s").returncode for it in VOLUMES

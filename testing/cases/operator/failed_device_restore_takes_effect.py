@@ -19,7 +19,7 @@ deployment.start_machines("--bootstrap", timeout=5)
 get_json("cluster", "rebuild", "--dry-run")  # Every shard has a leader afterwards.
 result = run_lazypage("device", "restore", "device_a")
 assert "another cluster" in result.stderr, describe_exit(result)
-get_json("cluster", "rebuild")
+get_json("cluster", "rebuild", "--old-cluster-is-stopped")
 output = run_lazypage("device", "list-revoked", check=True).stdout
 check_result("control: the other device is revoked", "device_b" in output, output)
 check_result("the refused command has no effect", "device_a" in output, output)

@@ -17,7 +17,14 @@ for path in list(cluster.data_directory.glob("**/node[0-9]/**/log")):
 
 
 def check_rebuild(name: str, *flags: str) -> None:
-    result = run_lazypage("cluster", "rebuild", "--data-dir", cluster.data_directory, *flags)
+    result = run_lazypage(
+        "cluster",
+        "rebuild",
+        "--old-cluster-is-stopped",
+        "--data-dir",
+        cluster.data_directory,
+        *flags,
+    )
     check_result(name, result.returncode == 0 and volume in result.stdout, describe_exit(result))
 
 
@@ -27,6 +34,8 @@ check_rebuild("a dry run after `down`", "--dry-run")
 check_rebuild("a rebuild")
 check_rebuild("a repetition")
 cluster.run_command("down")
-result = run_lazypage("cluster", "rebuild", "--data-dir", cluster.data_directory)
+result = run_lazypage(
+    "cluster", "rebuild", "--old-cluster-is-stopped", "--data-dir", cluster.data_directory
+)
 check_result("the rebuilt nodes are protected", "has data" in result.stderr, describe_exit(result))
 exit_with_status()

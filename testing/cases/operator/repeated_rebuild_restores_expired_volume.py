@@ -24,14 +24,14 @@ for name, delete_flags in (("control: --purge", ["--purge"]), ("purged by expiry
     deployment.move_node_directories()
     missing = {key: s3_mock.objects.pop(key) for key in layer_keys["parts"] - layer_keys["jobs"]}
     assert deployment.start_machines("--bootstrap")
-    assert deployment.run_client("cluster", "rebuild").returncode == 1
+    assert deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped").returncode == 1
 
     assert deployment.run_sql("jobs", "DELETE FROM note") == []
     deployment.run_client("volume", "delete", "jobs", *delete_flags, check=True)
     assert wait_until(lambda: not get_json("volume", "list", "--deleted")["volumes"])
     with s3_mock.lock:
         s3_mock.objects.update(missing)
-    deployment.run_client("cluster", "rebuild", check=True)
+    deployment.run_client("cluster", "rebuild", "--old-cluster-is-stopped", check=True)
     volumes = [volume["name"] for volume in get_json("volume", "list")["volumes"]]
     rows = deployment.run_sql("jobs", "SELECT body FROM note")
     check_result(f"{name}: only parts exists", volumes == ["parts"], f"{volumes}; jobs: {rows}")

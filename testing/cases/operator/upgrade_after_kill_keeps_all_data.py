@@ -125,7 +125,7 @@ def check_upgrade(release: str) -> None:
     deployment.kill_machines()
     deployment.move_node_directories()
     assert deployment.start_machines("--bootstrap")
-    get_json("cluster", "rebuild")
+    get_json("cluster", "rebuild", "--old-cluster-is-stopped")
     rows = deployment.run_sql("jobs", NAMES_SQL)
     check_result(f"{release}: a rebuild keeps the rows", rows == [[it] for it in names], len(rows))
     get_json("export", "jobs", new_export, f"--snapshot={named_lsn}")

@@ -8,7 +8,7 @@ use lazypage_consensus::testing::DiskImage;
 use lazypage_consensus::{Host, HostConfig};
 use lazypage_core::bail;
 use lazypage_placement::{METADATA_GROUP_ID, force_metadata_group};
-use lazypage_shard::{encode_forced_recovery_command, testing::FaultyStore};
+use lazypage_shard::{Takeover, encode_forced_recovery_command, testing::FaultyStore};
 use object_store::ObjectStoreExt;
 use rand::{random, seq::IteratorRandom};
 use tokio::time::sleep;
@@ -38,6 +38,8 @@ pub async fn run_operations(world: Arc<World>) {
     check_successors(&world, &workload, false).await;
     let mut workload = run_period(&world, create_injector(&world)).await;
     resurrection.abort();
+    let ownership = world.get_node(1).and_then(|node| node.ownership.clone()).expect("node 1 runs");
+    retry_operation(async || ownership.end_deferral().await).await.expect("the activation");
 
     let values = workload.purge_volume().await;
     sleep(IDLE_DURATION).await;
@@ -122,7 +124,8 @@ pub async fn rebuild_cluster(lost_world: &World) -> Arc<World> {
     let ownership = world.get_node(1).and_then(|node| node.ownership.clone()).expect("node 1 runs");
     let rebuild = async || {
         world.check_recovery()?;
-        ownership.take_over_storage(true).await?;
+        // A world without ownership stores no owner record, like release 0.1.0.
+        ownership.take_over_storage(Takeover { force: true, revoked_devices: Some(&[]) }).await?;
         for &shard_id in &shard_ids {
             let report =
                 world.get_leader(shard_id)?.rebuild_from_object_storage(Default::default()).await?;

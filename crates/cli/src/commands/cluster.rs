@@ -81,7 +81,8 @@ pub enum ClusterCommand {
     },
     /// Move all data off a node or store, and wait until that is done
     Drain(Member),
-    /// End the draining of a node or store
+    /// End the draining of a node or store. For a node, also declare that no other copy of the
+    /// nodes' disks will run again, which ends a deferral of deletes
     Activate(Member),
     /// Drain a node or store, running or dead, and remove it for good
     Remove(Member),

@@ -23,9 +23,18 @@ pub struct RebuildArguments {
     /// Only verify the objects and report; safe while the cluster that owns them is running
     #[arg(long, conflicts_with = "force")]
     dry_run: bool,
-    /// Take over although the old nodes run or cannot be reached; their commits since the last checkpoint are lost
+    /// Declare that every node of the old cluster is stopped; refused if one of them answers
+    #[arg(long, required_unless_present_any = ["force", "dry_run"])]
+    old_cluster_is_stopped: bool,
+    /// Take over even if the old nodes run; their commits since the last checkpoint are lost
     #[arg(long)]
     force: bool,
+    /// A device that a cluster of release 0.1.0 had revoked; may be repeated
+    #[arg(long = "revoked-device", value_name = "NAME")]
+    revoked_devices: Vec<String>,
+    /// Declare that a cluster of release 0.1.0 had revoked no device
+    #[arg(long, conflicts_with = "revoked_devices")]
+    no_revoked_devices: bool,
     /// Check that each object exists and has its length, without reading it
     #[arg(long)]
     skip_checksums: bool,
@@ -57,7 +66,8 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
         *arguments;
     let admin = global.connect_admin()?;
     if !is_dry_run {
-        admin.take_over_storage(force)?;
+        let has_list = arguments.no_revoked_devices || !arguments.revoked_devices.is_empty();
+        admin.take_over_storage(force, has_list.then(|| arguments.revoked_devices.clone()))?;
     }
     let shards =
         admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::topology::Stores;
 use crate::{
     context::GlobalArguments,
-    output::{Report, format_objects},
+    output::{Report, format_objects, format_time},
 };
 
 #[derive(Deserialize)]
@@ -22,6 +22,7 @@ struct VolumeTotals {
     unflushed_bytes: u64,
     hot_volumes: Vec<Value>,
     shards: Vec<ShardReport>,
+    deletes_deferred_until_ms: Option<u64>,
 }
 
 /// What a shard's leader reports, if it answers.
@@ -35,8 +36,14 @@ struct ShardReport {
 pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     let reply = global.connect_admin()?.get_cluster_status()?;
     let status: ClusterStatus = serde_json::from_str(&reply).context("cannot parse the status")?;
-    let VolumeTotals { volume_count, stored_bytes, unflushed_bytes, hot_volumes, shards } =
-        serde_json::from_str(&reply)?;
+    let VolumeTotals {
+        volume_count,
+        stored_bytes,
+        unflushed_bytes,
+        hot_volumes,
+        shards,
+        deletes_deferred_until_ms,
+    } = serde_json::from_str(&reply)?;
 
     let node_columns = [
         "name",
@@ -92,7 +99,20 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
             &["name", "commits_per_s"],
         ));
     }
+    if let Some(end_ms) = deletes_deferred_until_ms {
+        report.append_report(report_deferral(end_ms));
+    }
     Ok(report)
+}
+
+/// Says that the cluster deletes no existing object before the Unix time `end_ms`.
+pub fn report_deferral(end_ms: u64) -> Report {
+    let text = format!(
+        "Deletes are deferred, because all nodes have restarted. Objects remain in object storage, \
+         also those of purged volumes, until `lazypage cluster activate NODE` or {}.",
+        format_time(end_ms)
+    );
+    Report::new(json!({ "deferred_deletes": { "until_ms": end_ms, "message": text } }), text)
 }
 
 fn list_nodes(status: &ClusterStatus) -> Vec<Value> {

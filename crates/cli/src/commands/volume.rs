@@ -139,9 +139,13 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
             Report::from_list("volumes", volumes, VOLUME_FIELDS)
         }
         VolumeCommand::Delete { volume, purge: true, id } => {
-            let id = admin.purge_volume(&volume, id)?;
+            let (id, deferral_end_ms) = admin.purge_volume_with_deferral(&volume, id)?;
             let json = json!({ "name": volume, "volume_id": id.to_string() });
-            Report::new(json, format!("purged volume {volume} with the id {id}"))
+            let mut report = Report::new(json, format!("purged volume {volume} with the id {id}"));
+            if let Some(end_ms) = deferral_end_ms {
+                report.append_report(super::status::report_deferral(end_ms));
+            }
+            report
         }
         VolumeCommand::Delete { volume, purge: false, .. } => {
             admin.delete_volume(&volume)?;

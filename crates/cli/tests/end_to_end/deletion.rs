@@ -27,7 +27,10 @@ fn a_device_continues_on_an_undeleted_volume_also_after_a_rebuild() {
                 .list_names(Role::Node)
                 .iter()
                 .for_each(|name| cluster.wipe_process(name).unwrap());
-            cli.run_ok(&format!("cluster rebuild --data-dir {:?}", cluster.layout().root()));
+            cli.run_ok(&format!(
+                "cluster rebuild --old-cluster-is-stopped --data-dir {:?}",
+                cluster.layout().root()
+            ));
         }
         assert_eq!(cli.run_ok("volume undelete jobs")["volume_id"], info["volume_id"]);
         assert_eq!(

@@ -23,11 +23,11 @@ fn a_rebuild_states_what_it_recovered_and_devices_keep_their_outboxes() {
     cluster.bootstrap_lost_nodes().unwrap();
     cluster.start_all().unwrap();
     cli.run("volume info jobs").expect_error(1, "VolumeNotFound");
-    let report = cli.run_ok("cluster rebuild");
+    let report = cli.run_ok("cluster rebuild --old-cluster-is-stopped");
     let volume = &report["volumes"][0];
     assert_eq!((&volume["name"], &volume["lsn"]), (&json!("jobs"), &json!(2)));
     assert!(volume["id"] != volume["previous_id"] && volume["checkpoint_time_ms"].is_u64());
-    assert_eq!(cli.run_ok("cluster rebuild"), report);
+    assert_eq!(cli.run_ok("cluster rebuild --old-cluster-is-stopped"), report);
 
     cli.run("sync jobs --replica tablet").expect_error(4, "VolumeRecreated");
     let outbox = cli.run_ok("outbox list jobs --replica tablet");

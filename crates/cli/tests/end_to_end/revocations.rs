@@ -49,7 +49,7 @@ fn a_rebuilt_cluster_refuses_a_revoked_device() {
     cluster.list_names(Role::Node).iter().for_each(|name| cluster.wipe_process(name).unwrap());
     cluster.bootstrap_lost_nodes().unwrap();
     cluster.start_all().unwrap();
-    cluster.cli.run_ok("cluster rebuild");
+    cluster.cli.run_ok("cluster rebuild --old-cluster-is-stopped");
     assert_only_stolen_is_refused(&cluster, &tokens);
     restore_stolen_device(&cluster, &tokens);
 }

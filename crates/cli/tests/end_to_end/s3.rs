@@ -36,7 +36,7 @@ fn a_second_cluster_on_a_prefix_takes_it_over_only_by_force() {
     let error = newcomer.cli.run("volume create jobs").expect_error(1, "InvalidArgument");
     assert!(error["message"].as_str().unwrap().contains("another cluster"));
     assert_eq!(newcomer.cli.run_ok("cluster rebuild --dry-run")["volumes"][0]["name"], "jobs");
-    newcomer.cli.run("cluster rebuild").expect_error(1, "InvalidArgument");
+    newcomer.cli.run("cluster rebuild --old-cluster-is-stopped").expect_error(1, "InvalidArgument");
     owner.kill_all().unwrap();
     owner.start_all().unwrap();
     assert_eq!(count_jobs(&owner, "jobs"), json!([[500]]));
@@ -67,12 +67,16 @@ fn a_rebuild_names_the_volume_whose_object_is_missing_and_recovers_the_others() 
     mock.lock_state().objects.remove(&key);
 
     let cluster = start_cluster(&mock);
-    let report = cluster.cli.run("cluster rebuild").expect_error(1, "Corrupt");
+    let report =
+        cluster.cli.run("cluster rebuild --old-cluster-is-stopped").expect_error(1, "Corrupt");
     assert_eq!(list_field(&report, "failures", "volume"), ["large"]);
     assert_eq!(count_jobs(&cluster, "small"), json!([[100]]));
     cluster.cli.run("volume info large").expect_error(1, "VolumeNotFound");
     mock.lock_state().objects.insert(key, content);
-    assert_eq!(cluster.cli.run_ok("cluster rebuild")["failures"], json!([]));
+    assert_eq!(
+        cluster.cli.run_ok("cluster rebuild --old-cluster-is-stopped")["failures"],
+        json!([])
+    );
     assert_eq!(count_jobs(&cluster, "large"), json!([[2000]]));
 }
 

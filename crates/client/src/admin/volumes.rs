@@ -65,12 +65,27 @@ impl Admin {
     /// Destroys a volume for good, and returns its id. Without `id`, that is the volume that has
     /// the name, or else the last deleted one that had it.
     pub fn purge_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
+        Ok(self.purge_volume_with_deferral(name, id)?.0)
+    }
+
+    /// Like [`Self::purge_volume`]. While the cluster defers deletes, it also returns the Unix time
+    /// in milliseconds until which the volume's objects remain in object storage.
+    pub fn purge_volume_with_deferral(
+        &self,
+        name: &str,
+        id: Option<VolumeId>,
+    ) -> Result<(VolumeId, Option<u64>)> {
         let id = match self.get_volume_info(name).map(|info| info.head.volume_id) {
             Ok(named_id) if id.is_none_or(|id| id == named_id) => named_id,
             Err(error) if error.kind != ErrorKind::VolumeNotFound => return Err(error),
             _ => self.find_deleted_volume(name, id)?,
         };
-        self.manage_volume_by_id(name, id, VolumeAdminOperation::Purge).and(Ok(id))
+        let frames = self.manage_volume_by_id(name, id, VolumeAdminOperation::Purge)?;
+        let deferral_end_ms = frames.into_iter().find_map(|frame| match frame {
+            Frame::Admin(AdminReply::DeletesDeferred { end_ms }) => Some(end_ms),
+            _ => None,
+        });
+        Ok((id, deferral_end_ms))
     }
 
     fn find_deleted_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
@@ -242,25 +257,15 @@ impl Admin {
         Ok(read_json(self.manage_cluster(operation)?).ok())
     }
 
-    /// On a new cluster, takes over the object storage of a lost cluster and adopts its volumes.
-    /// Returns one JSON report per shard. Fails with `Corrupt` if a volume is not recovered.
-    pub fn rebuild_cluster(&self) -> Result<Vec<String>> {
-        self.take_over_storage(false)?;
-        let reports = self.rebuild_volumes(RebuildOptions::default())?;
-        let parse_report = |report: &String| serde_json::from_str::<serde_json::Value>(report).ok();
-        let failures: Vec<_> = (reports.iter().filter_map(parse_report))
-            .flat_map(|report| report["failures"].as_array().cloned().unwrap_or_default())
-            .collect();
-        if !failures.is_empty() {
-            bail!(Corrupt, "not every volume is recovered: {}", serde_json::Value::from(failures));
-        }
-        Ok(reports)
-    }
-
-    /// Makes this cluster the owner of its object storage, and fences the previous owner. Without
-    /// `force`, it waits a few seconds and fails if that one is running or cannot be reached.
-    pub fn take_over_storage(&self, force: bool) -> Result<()> {
-        self.manage_cluster(ClusterOperation::TakeOverStorage { force }).map(drop)
+    /// Makes this cluster the owner of its object storage, and fences the previous owner. The caller
+    /// asserts that this owner has stopped. Without `force`, it waits a few seconds, and fails if
+    /// the owner answers. `revoked_devices` is required if release 0.1.0 created the storage.
+    pub fn take_over_storage(
+        &self,
+        force: bool,
+        revoked_devices: Option<Vec<String>>,
+    ) -> Result<()> {
+        self.manage_cluster(ClusterOperation::TakeOverStorage { force, revoked_devices }).map(drop)
     }
 
     /// After [`Self::take_over_storage`], verifies and adopts the previous owner's volumes. Returns

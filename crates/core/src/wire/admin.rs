@@ -81,9 +81,10 @@ pub enum ClusterOperation {
     Status,
     /// A change of nodes or stores, as the JSON that the placement controller defines.
     ChangeTopology { transaction_id: TransactionId, json: String },
-    /// Makes this cluster the owner of its object storage. Without `force`, it fails if the
-    /// previous owner is running.
-    TakeOverStorage { force: bool },
+    /// Makes this cluster the owner of its object storage. The sender asserts that the previous
+    /// owner has stopped. Without `force`, it fails if that owner answers a challenge.
+    /// `revoked_devices` is required for storage of release 0.1.0, which stored no revocation.
+    TakeOverStorage { force: bool, revoked_devices: Option<Vec<String>> },
     /// After `TakeOverStorage`, adopts the volumes that a lost cluster left in object storage.
     /// Replies with one `Json` report per shard.
     Rebuild(RebuildOptions),
@@ -114,6 +115,10 @@ pub enum AdminReply {
     Leases(Vec<LeaseInfo>),
     Json(String),
     DeletedVolumes(Vec<DeletedVolume>),
+    /// A purged volume's objects remain until the Unix time `end_ms`, or until an activation.
+    DeletesDeferred {
+        end_ms: u64,
+    },
 }
 
 /// The state of a volume.

@@ -140,5 +140,8 @@ async fn purge_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
     let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
     context.shard.purge_volume(id).await?;
     tracing::warn!(volume = volume.name, %id, device = context.claims.device, "purged a volume");
-    Ok(())
+    let ownership = super::cluster::get_ownership(context.node);
+    ownership.wait_for_acceptance().await;
+    let Some(end_ms) = ownership.get_deferral_end_ms() else { return Ok(()) };
+    context.sink.send_frame(&Frame::Admin(AdminReply::DeletesDeferred { end_ms })).await
 }

@@ -11,7 +11,7 @@ use lazypage_core::{
     wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
 };
 use lazypage_placement::{Change, ShardHost};
-use lazypage_shard::Shard;
+use lazypage_shard::{Shard, Takeover};
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
@@ -20,7 +20,8 @@ mod ownership;
 mod revocations;
 
 pub use location::Location;
-use ownership::{activate_location, get_ownership, run_ownership_monitor};
+pub use ownership::get_ownership;
+use ownership::{activate_location, run_ownership_monitor};
 use revocations::{follow_revocations, list_revoked_devices, store_revocation_state};
 
 use super::Context;
@@ -83,8 +84,10 @@ pub async fn run_cluster_operation(
         }
     }
     match operation {
-        ClusterOperation::TakeOverStorage { force } => {
-            get_ownership(node).take_over_storage(*force).await?;
+        ClusterOperation::TakeOverStorage { force, revoked_devices } => {
+            let takeover = Takeover { force: *force, revoked_devices: revoked_devices.as_deref() };
+            revocations::check_revocable(takeover.revoked_devices.unwrap_or_default())?;
+            get_ownership(node).take_over_storage(takeover).await?;
             revocations::import_revocations(node).await.map(drop)
         }
         ClusterOperation::RevokeDevice { device, .. } => store_revocation_state(node, device).await,
@@ -217,6 +220,7 @@ async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Valu
     }
     status["hot_volumes"] = json!(hot_volumes);
     status["shards"] = shards.into();
+    status["deletes_deferred_until_ms"] = get_ownership(node).get_deferral_end_ms().into();
     Ok(status)
 }
 

@@ -72,6 +72,7 @@ pub(crate) struct Background {
     compaction: compaction::CompactionState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
+    retained_objects: Mutex<Arc<sweep::RetainedObjects>>,
     supervisor: OnceLock<AbortHandle>,
 }
 

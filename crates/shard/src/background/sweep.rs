@@ -4,9 +4,11 @@
 //! one case: a listed object that the checkpoint does not refer to, at or below its watermark.
 //! That proof never becomes false, so a deposed or paused leader may still act on it.
 //! It holds for a rebuilt cluster too, if the checkpoint was stored before that one took over.
+//! It does not hold if this cluster runs on older disk images, so a deferral retains objects.
 
 use std::{
     collections::{BTreeSet, HashMap},
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -17,7 +19,7 @@ use object_store::{ObjectMeta, ObjectStore, path::Path};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Shard,
+    Ownership, Shard,
     checkpoint::{Checkpoint, CheckpointId, convert_storage_error, list_checkpoints},
     machine::CheckpointSummary,
     naming::{compose_epoch, compose_era_start, extract_generation},
@@ -25,6 +27,7 @@ use crate::{
 
 /// A put of a crashed leader, or one that has failed, may still create its object for a while.
 const LATE_PUT_DELAY: Duration = Duration::from_secs(5);
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Lists the layer objects of `shard`, of all generations, with their lengths.
 pub(crate) async fn list_layer_objects(
@@ -35,6 +38,15 @@ pub(crate) async fn list_layer_objects(
     let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
     let parse_meta = |meta: &ObjectMeta| Some((ObjectId::from_path(&meta.location)?, meta.size));
     Ok(objects.iter().filter_map(parse_meta).collect())
+}
+
+/// The objects that existed at this replica's first sweep during one deferral of deletes. They
+/// include all that existed before the deferral.
+#[derive(Default)]
+pub(super) struct RetainedObjects {
+    deferral_end_ms: Option<u64>,
+    checkpoints: BTreeSet<CheckpointId>,
+    layers: BTreeSet<ObjectId>,
 }
 
 impl CheckpointSummary {
@@ -59,7 +71,13 @@ impl Shard {
         let count_errors = || self.background.counters.lock().background_error_count;
         let (start_time, start_error_count) = (Instant::now(), count_errors());
         let mut previous_error_count = None;
-        while committed.changed().await.is_ok() {
+        loop {
+            tokio::select! {
+                biased;
+                result = committed.changed() => if result.is_err() { return },
+                // An idle shard writes no checkpoint that would start this sweep.
+                () = self.wait_for_deferral_change() => {}
+            }
             if start_time.elapsed() >= LATE_PUT_DELAY {
                 // This sweep sees the late puts of earlier leaders.
                 previous_error_count.get_or_insert(start_error_count);
@@ -82,18 +100,48 @@ impl Shard {
         }
     }
 
+    /// Resolves once the deferral for which this replica retains objects has ended or was replaced.
+    async fn wait_for_deferral_change(&self) {
+        let Some(ownership) = &self.config.ownership else { return std::future::pending().await };
+        loop {
+            sleep(DEFERRAL_POLL_INTERVAL).await;
+            let end_ms = self.background.retained_objects.lock().deferral_end_ms;
+            if end_ms.is_some() && end_ms != ownership.get_deferral_end_ms() {
+                return;
+            }
+        }
+    }
+
     pub(super) async fn sweep_objects(&self, checkpoint: &CheckpointSummary) -> Result<()> {
         self.background.counters.lock().list_count += 2;
         debug_assert!(
             checkpoint.watermark <= self.lock_state().header.watermark,
             "the watermark of a checkpoint is committed"
         );
-        self.confirm_storage_owner().await?;
+        let retained = self.prepare_deletes().await?;
         // Older checkpoints go first, so that none remains whose objects are gone.
         let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;
-        let garbage = checkpoints.into_iter().filter(|&id| checkpoint.is_garbage_checkpoint(id));
+        let newest_id = checkpoints.iter().copied().max();
+        let garbage = checkpoints.into_iter().filter(|id| {
+            checkpoint.is_garbage_checkpoint(*id) && !retained.checkpoints.contains(id)
+        });
         self.delete_objects(garbage.map(CheckpointId::to_path).collect()).await?;
-        self.sweep_layers(checkpoint).await
+        self.sweep_layers(checkpoint, &retained).await?;
+        newest_id.into_iter().for_each(|id| self.outrank_checkpoint(checkpoint.id, id));
+        Ok(())
+    }
+
+    /// Disk images of this cluster may have stored `listed_id`, and a rebuild adopts the checkpoint
+    /// with the highest name. So a leader that has stored `own_id` moves to a higher term.
+    fn outrank_checkpoint(&self, own_id: CheckpointId, listed_id: CheckpointId) {
+        let sequence = self.group.get_state_machine().checkpoint_sequence.load(Relaxed);
+        let generation = extract_generation(own_id.epoch);
+        let epoch = compose_epoch(generation, self.group.get_status().term);
+        if listed_id >= (CheckpointId { epoch, sequence, ..own_id })
+            && extract_generation(listed_id.epoch) == generation
+        {
+            self.group.skip_term(listed_id.epoch - compose_epoch(generation, 0));
+        }
     }
 
     /// Frees the space of purged volumes without a new checkpoint, which full storage refuses. It
@@ -119,12 +167,36 @@ impl Shard {
             checkpoint.header.watermark = checkpoint.header.watermark.min(state.header.watermark);
             CheckpointSummary::new(id, &checkpoint)?
         };
-        self.confirm_storage_owner().await?;
-        self.sweep_layers(&summary).await
+        self.sweep_layers(&summary, &*self.prepare_deletes().await?).await
     }
 
-    async fn sweep_layers(&self, checkpoint: &CheckpointSummary) -> Result<()> {
-        let objects = list_layer_objects(&*self.object_store, self.id).await?;
+    /// Confirms that the cluster owns the storage, and returns the objects that must not be deleted.
+    async fn prepare_deletes(&self) -> Result<Arc<RetainedObjects>> {
+        self.confirm_storage_owner().await?;
+        let deferral_end_ms =
+            self.config.ownership.as_ref().and_then(Ownership::get_deferral_end_ms);
+        let cached = self.background.retained_objects.lock().clone();
+        if cached.deferral_end_ms == deferral_end_ms {
+            return Ok(cached);
+        }
+        let mut retained = RetainedObjects { deferral_end_ms, ..Default::default() };
+        if deferral_end_ms.is_some() {
+            // In this order, the layers of each retained checkpoint are retained too.
+            retained.checkpoints.extend(list_checkpoints(&*self.object_store, self.id).await?);
+            retained.layers.extend(list_layer_objects(&*self.object_store, self.id).await?.keys());
+        }
+        let retained = Arc::new(retained);
+        *self.background.retained_objects.lock() = retained.clone();
+        Ok(retained)
+    }
+
+    async fn sweep_layers(
+        &self,
+        checkpoint: &CheckpointSummary,
+        retained: &RetainedObjects,
+    ) -> Result<()> {
+        let mut objects = list_layer_objects(&*self.object_store, self.id).await?;
+        objects.retain(|object, _| !retained.layers.contains(object));
         let garbage: BTreeSet<_> =
             objects.into_keys().filter(|&object| checkpoint.is_garbage_object(object)).collect();
         if !garbage.is_empty() {

@@ -1,6 +1,6 @@
 //! What the ownership of object storage needs from the rest of the cluster.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use async_trait::async_trait;
 use lazypage_core::Result;
@@ -28,9 +28,12 @@ pub trait ClusterMetadata: Send + Sync {
     /// Fails if all nodes have new addresses or directories, as a copy of the cluster has, until an
     /// operator confirms them.
     async fn check_location(&self) -> Result<()>;
-    /// Lists the peer addresses of the cluster's nodes.
-    fn list_addresses(&self) -> BTreeSet<String>;
-    /// Fails with the reason, unless each of another cluster's peer `addresses` refuses connections
-    /// or now belongs to a node of this one.
-    async fn check_servers_stopped(&self, addresses: BTreeSet<String>) -> Result<(), String>;
+    /// Returns how often [`Self::commit_activation`] has taken effect.
+    fn get_activation_count(&self) -> u64;
+    /// Commits that deletes are deferred for `duration`, unless `activation_count` is outdated.
+    async fn commit_deferral(&self, activation_count: u64, duration: Duration) -> Result<()>;
+    /// Commits the end of the deferral, and increments the activation count.
+    async fn commit_activation(&self) -> Result<()>;
+    /// Returns the Unix time in milliseconds at which the deferral ends, unless it has ended.
+    fn get_deferral_end_ms(&self) -> Option<u64>;
 }

@@ -8,12 +8,12 @@
 //! stores its checkpoint, then reads the owner, then deletes. A successor creates its record, then
 //! reads the newest checkpoint. So the sweep sees the successor, or the successor sees a checkpoint
 //! that does not refer to the swept objects.
-//!
-//! A running owner answers each *challenge* object, so that a takeover of it needs `force`.
 
 mod claims;
+mod deferral;
 mod metadata;
 mod starts;
+mod takeover;
 
 use std::{
     collections::BTreeSet,
@@ -33,6 +33,7 @@ pub use metadata::ClusterMetadata;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use takeover::Takeover;
 use tokio::{
     sync::{OnceCell, SetOnce},
     time::{sleep, timeout},
@@ -70,6 +71,15 @@ struct OwnerRecord {
     /// Above the generation of every earlier owner and of every object that existed before.
     generation: u32,
     shard_count: u32,
+}
+
+impl OwnerRecord {
+    /// Returns whether the storage had objects but no owner before, as release 0.1.0 leaves it.
+    /// On empty storage, release 0.2.0 began with generation 0.
+    fn follows_first_release(self) -> bool {
+        self.number == 0
+            && ![0, derive_first_generation(self.cluster_id)].contains(&self.generation)
+    }
 }
 
 fn get_record_path(number: u32) -> Path {
@@ -374,69 +384,6 @@ impl Ownership {
             self.review_starts(owner, &paths).await?;
         }
         Ok(())
-    }
-
-    /// Makes this cluster the owner, which fences the previous one. Without `force`, it first
-    /// waits a few seconds, and fails unless the previous owner is known to have stopped.
-    pub async fn take_over_storage(&self, force: bool) -> Result<()> {
-        let (previous, _) = self.read_owner().await?;
-        self.check_fence()?;
-        match previous {
-            Some(owner) if self.check_owner(owner).await.is_ok() => {
-                return self.verify_claim(Claimable::Never).await;
-            }
-            Some(owner) => check_shard_count(owner.shard_count, self.0.shard_count)?,
-            None => {}
-        }
-        // If the owner has changed, a concurrent call may have taken over, and answered the challenge.
-        if !force
-            && let Err(reason) = self.check_owner_stopped(previous).await?
-            && self.read_owner().await?.0 == previous
-        {
-            bail!(
-                InvalidArgument,
-                "the cluster that owns the object storage {reason}; make sure that its nodes are \
-                 stopped; --force fences it and loses any commit after its last checkpoint; \
-                 --dry-run tests a rebuild without effect"
-            );
-        }
-        self.create_next_record(previous).await?;
-        self.check_owner(self.read_owner().await?.0.ok_or_else(create_foreign_error)?).await?;
-        tracing::warn!(force, "this cluster has taken over the object storage");
-        self.verify_claim(Claimable::Never).await
-    }
-
-    /// Returns whether a running node of the owner answers through this node's storage.
-    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
-    pub async fn send_challenge(&self) -> Result<bool> {
-        let challenge = Path::from(format!("owners/challenges/{:032x}", rand::random::<u128>()));
-        let answer = get_answer_path(&challenge);
-        self.create_marker(&challenge).await?;
-        sleep(CHALLENGE_TIMEOUT).await;
-        let is_answered = self.list_paths("owners").await.map(|paths| paths.contains(&answer));
-        for path in [challenge, answer] {
-            // A marker that remains has no effect.
-            _ = self.0.store.delete(&path).await;
-        }
-        is_answered
-    }
-
-    /// Returns the reason unless there is evidence that `owner` has stopped. Silence is none: an owner
-    /// that cannot reach the storage answers no challenge, and still acknowledges commits. A cluster of
-    /// release 0.1.0 answers none either, so a new checkpoint counts as an answer.
-    async fn check_owner_stopped(&self, owner: Option<OwnerRecord>) -> Result<Result<(), String>> {
-        let checkpoints = self.list_paths("checkpoints").await?;
-        let is_running = self.send_challenge().await?
-            || !self.list_paths("checkpoints").await?.is_subset(&checkpoints);
-        let paths = self.list_paths("owners").await?;
-        let addresses = match owner {
-            _ if is_running => return Ok(Err("is running".to_owned())),
-            Some(owner) => self.read_owner_addresses(owner, &paths).await?,
-            None if checkpoints.is_empty() => return Ok(Ok(())),
-            None => BTreeSet::new(),
-        };
-        let result = self.0.metadata.wait().await.check_servers_stopped(addresses).await;
-        Ok(result.map_err(|reason| format!("may be running: {reason}")))
     }
 
     /// Succeeds also if another claim wins, so the caller reads the owner afterwards.

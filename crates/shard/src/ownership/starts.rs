@@ -7,7 +7,7 @@
 //! 1. It commits the ids of the existing `accepted` markers, its predecessors, and creates `requested`.
 //! 2. Each accepted process answers with `approved` if it knows the start id, and else `refused`.
 //! 3. It creates `accepted` after an approval, or after [`CHALLENGE_TIMEOUT`] without an answer.
-//!    After a refusal it is fenced.
+//!    In the second case it first defers deletes (`deferral`). After a refusal it is fenced.
 //!
 //! Invariant: a process is fenced once it lists an `accepted` marker whose id is not in its
 //! metadata, and each sweep lists the markers. So at most one copy deletes objects,
@@ -18,12 +18,11 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Error, ErrorKind, Result, bail, error};
+use lazypage_core::{Error, Result, bail, error};
 use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep};
 
-use super::{CHALLENGE_TIMEOUT, Claimable, OwnerRecord, Ownership};
-use crate::checkpoint::convert_storage_error;
+use super::{CHALLENGE_TIMEOUT, Claimable, OwnerRecord, Ownership, deferral::DEFERRAL_DURATION};
 
 const MARKER_PREFIX: &str = "owners/starts/";
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -84,8 +83,8 @@ pub(super) struct StartState {
     is_fenced: bool,
     /// The id of the next request. Attempts share it until one has stored its request.
     start_id: Option<u64>,
-    /// The content of the `accepted` marker, which must be equal in every attempt.
-    addresses: Option<BTreeSet<String>>,
+    /// Its value at the first attempt. A later activation covers this start.
+    activation_count: Option<u64>,
     /// The start ids that were found in the metadata, which a force may roll back.
     known_ids: BTreeSet<u64>,
     /// When each request and answer was first listed.
@@ -139,22 +138,27 @@ impl Ownership {
         let (start_ids, metadata) = (Vec::from_iter(start_ids), self.0.metadata.wait().await);
         metadata.commit_start_ids(start_ids.clone()).await?;
         self.0.start.lock().known_ids.extend(start_ids);
+        let activation_count =
+            *self.0.start.lock().activation_count.get_or_insert(metadata.get_activation_count());
         // No copy can have used an owner record that is younger than this process.
-        if self.0.first_owner.get() == Some(&Some(owner)) {
-            self.request_approval(request).await?;
+        let may_be_image = match self.0.first_owner.get() == Some(&Some(owner)) {
+            true => !self.request_approval(request).await?,
+            false => owner.follows_first_release(),
+        };
+        match may_be_image {
+            true => metadata.commit_deferral(activation_count, DEFERRAL_DURATION).await?,
+            // The process that has approved may have begun a deferral.
+            false => metadata.commit_start_ids(Vec::new()).await?,
         }
-        let addresses =
-            self.0.start.lock().addresses.get_or_insert_with(|| metadata.list_addresses()).clone();
-        let path = request.with_stage(Stage::Accepted).to_path();
-        self.create_record(&path, &addresses).await.map_err(convert_storage_error)?;
+        self.create_marker(&request.with_stage(Stage::Accepted).to_path()).await?;
         self.0.start.lock().is_accepted = true;
         // The new marker fences every process that those markers fenced.
         self.delete_markers(predecessors).await;
         Ok(())
     }
 
-    /// Succeeds if a running process approves `request`, or if none answers.
-    async fn request_approval(&self, request: Marker) -> Result<()> {
+    /// Returns whether a running process approves `request`, or `false` if none answers.
+    async fn request_approval(&self, request: Marker) -> Result<bool> {
         self.create_marker(&request.to_path()).await?;
         self.0.start.lock().start_id = None;
         let deadline = Instant::now() + CHALLENGE_TIMEOUT;
@@ -168,8 +172,9 @@ impl Ownership {
             if !markers.contains(&request) {
                 bail!(Unavailable, "the start request {} has expired", request.to_path());
             }
-            if is_last_listing || markers.contains(&request.with_stage(Stage::Approved)) {
-                return Ok(());
+            let is_approved = markers.contains(&request.with_stage(Stage::Approved));
+            if is_last_listing || is_approved {
+                return Ok(is_approved);
             }
         }
     }
@@ -200,25 +205,6 @@ impl Ownership {
         }
         self.delete_markers(self.select_expired_markers(&markers)).await;
         Ok(())
-    }
-
-    /// Returns the peer addresses in the `accepted` markers of `owner` among `paths`.
-    pub(super) async fn read_owner_addresses(
-        &self,
-        owner: OwnerRecord,
-        paths: &BTreeSet<Path>,
-    ) -> Result<BTreeSet<String>> {
-        let mut addresses = BTreeSet::new();
-        for marker in parse_markers(paths) {
-            if (marker.generation, marker.stage) == (owner.generation, Stage::Accepted) {
-                match self.read_record::<BTreeSet<String>>(&marker.to_path()).await {
-                    // The markers of release 0.2.0 are empty.
-                    Err(error) if error.kind == ErrorKind::Corrupt => {}
-                    result => addresses.extend(result?),
-                }
-            }
-        }
-        Ok(addresses)
     }
 
     async fn is_own_start(&self, start_id: u64) -> Result<bool> {

@@ -153,3 +153,36 @@ async fn a_node_whose_storage_lacks_the_claim_is_fenced_and_stores_nothing() {
     assert_error(node.check_fence(), Unavailable);
     assert_eq!(other_store.list_objects("owners").await.len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_all_nodes_retains_existing_objects_until_the_deferral_ends() {
+    for is_activated in [true, false] {
+        let (mut owner, mut model, _) = start_owner_and_newcomer().await;
+        let store = owner.store.clone();
+        let list_objects = async || {
+            [store.list_objects("layers").await, store.list_objects("checkpoints").await].concat()
+        };
+        let old_objects = list_objects().await;
+        let shard = owner.restart_without_activation().await;
+        let mut object_counts = Vec::new();
+        for _ in 0..4 {
+            model.commit_pages(&shard, 50, 0..50).await;
+            sleep_seconds(2).await;
+            shard.collect_garbage_now(model.id).await.unwrap();
+            object_counts.push(list_objects().await.len());
+        }
+        assert_eq!(object_counts[1], object_counts[3], "later garbage is deleted");
+        // Six days, as `DEFERRAL_SPEEDUP` counts them.
+        sleep_seconds(360).await;
+        let objects = list_objects().await;
+        assert!(old_objects.iter().all(|object| objects.contains(object)));
+
+        match is_activated {
+            true => owner.ownerships[&2].0.end_deferral().await.unwrap(),
+            false => sleep_seconds(60).await,
+        }
+        sleep_seconds(5).await;
+        assert!(list_objects().await.iter().all(|object| !old_objects.contains(object)));
+        model.verify_snapshot(&shard, 5).await.unwrap();
+    }
+}

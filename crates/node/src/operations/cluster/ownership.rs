@@ -1,22 +1,16 @@
 //! Connects the cluster's metadata to the ownership of its object storage.
 
-use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use lazypage_core::{Result, bail};
 use lazypage_placement::{Directory, NodeAddress, Placement, Update};
 use lazypage_shard::{ClusterId, ClusterMetadata, Ownership};
-use tokio::{
-    net::{TcpStream, lookup_host},
-    time::{sleep, timeout},
-};
+use tokio::time::sleep;
 
 use super::Location;
-use crate::{node::Node, topology::convert_placement_error};
+use crate::{clock::Clock, node::Node, topology::convert_placement_error};
 
-/// The timeout for resolving an address of a previous owner, and for connecting to it.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Metadata {
@@ -24,6 +18,7 @@ struct Metadata {
     directory: Arc<Directory>,
     placement: Placement,
     location: Arc<Location>,
+    clock: Clock,
 }
 
 impl Metadata {
@@ -38,11 +33,6 @@ impl Metadata {
     async fn submit_update(&self, update: Update) -> Result<()> {
         self.placement.submit_update(update).await.map_err(convert_placement_error)
     }
-}
-
-async fn resolve_addresses(addresses: BTreeSet<String>) -> BTreeSet<SocketAddr> {
-    let lookups = addresses.into_iter().map(|address| timeout(PROBE_TIMEOUT, lookup_host(address)));
-    join_all(lookups).await.into_iter().filter_map(|result| result.ok()?.ok()).flatten().collect()
 }
 
 #[async_trait]
@@ -108,41 +98,25 @@ impl ClusterMetadata for Metadata {
         Ok(())
     }
 
-    fn list_addresses(&self) -> BTreeSet<String> {
-        self.directory.get_topology().list_peer_addresses()
+    fn get_activation_count(&self) -> u64 {
+        self.directory.get_topology().storage.deferral.activation_count
     }
 
-    async fn check_servers_stopped(&self, addresses: BTreeSet<String>) -> Result<(), String> {
-        if addresses.is_empty() {
-            return Err("it has not recorded its addresses, as no release before 0.3.0 did".into());
-        }
-        let own_addresses = self.list_addresses();
-        let addresses = &addresses - &own_addresses;
-        let own_addresses = resolve_addresses(own_addresses).await;
-        let probes = addresses.into_iter().map(|it| check_server_stopped(it, &own_addresses));
-        join_all(probes).await.into_iter().collect()
+    async fn commit_deferral(&self, activation_count: u64, duration: Duration) -> Result<()> {
+        let end_ms = self.clock.read_time_ms().saturating_add(duration.as_millis() as u64);
+        self.submit_update(Update::BeginDeferral { activation_count, end_ms }).await
     }
-}
 
-/// A name may also resolve to addresses without a route, so one refusal suffices.
-async fn check_server_stopped(
-    address: String,
-    own_addresses: &BTreeSet<SocketAddr>,
-) -> Result<(), String> {
-    let resolved = resolve_addresses([address.clone()].into()).await;
-    if !resolved.is_disjoint(own_addresses) {
-        return Ok(());
+    async fn commit_activation(&self) -> Result<()> {
+        self.submit_update(Update::Refresh).await?;
+        self.submit_update(Update::EndDeferral { activation_count: self.get_activation_count() })
+            .await
     }
-    let probes = resolved.into_iter().map(|it| timeout(PROBE_TIMEOUT, TcpStream::connect(it)));
-    let mut result = Err(format!("its node at {address} cannot be reached"));
-    for probe in join_all(probes).await.into_iter().flatten() {
-        match probe {
-            Ok(_) => return Err(format!("a server listens at its address {address}")),
-            Err(cause) if cause.kind() == ErrorKind::ConnectionRefused => result = Ok(()),
-            Err(_) => {}
-        }
+
+    fn get_deferral_end_ms(&self) -> Option<u64> {
+        let end_ms = self.directory.get_topology().storage.deferral.end_ms;
+        end_ms.filter(|end_ms| self.clock.read_time_ms() < *end_ms)
     }
-    result
 }
 
 pub fn get_ownership(node: &Node) -> &Ownership {
@@ -150,7 +124,7 @@ pub fn get_ownership(node: &Node) -> &Ownership {
 }
 
 /// Runs `activation` so that it confirms this node, whose new address and directory may not be
-/// recorded yet. This node then confirms the others.
+/// recorded yet. This node then confirms the others. It also ends a deferral of deletes.
 pub async fn activate_location(
     node: &Node,
     activation: impl Future<Output = Result<()>>,
@@ -160,14 +134,21 @@ pub async fn activate_location(
     activation.await?;
     let address = node.topology.directory.get_address(node.id).expect("a node has an address");
     let update = Update::ConfirmAddress(address.peer_address);
-    node.topology.placement.submit_update(update).await.map_err(convert_placement_error)
+    node.topology.placement.submit_update(update).await.map_err(convert_placement_error)?;
+    get_ownership(node).end_deferral().await
 }
 
 /// Follows the owner of object storage until it is dropped. A fenced node leads no group.
 pub async fn run_ownership_monitor(node: &Node, location: Arc<Location>) {
     let (directory, placement) = (node.topology.directory.clone(), node.topology.placement.clone());
     let (metadata, ownership) = (
-        Metadata { node_id: node.id, directory, placement, location: location.clone() },
+        Metadata {
+            node_id: node.id,
+            directory,
+            placement,
+            location: location.clone(),
+            clock: node.clock.clone(),
+        },
         get_ownership(node),
     );
     let follow_fence = async {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazypage_consensus::get_first_term_of_era;
 use lazypage_core::Result;
-use lazypage_placement::{METADATA_GROUP_ID, Update};
+use lazypage_placement::{Change, METADATA_GROUP_ID, Topology, Update};
 use lazypage_shard::RevocationListing;
 use tokio::time::sleep;
 
@@ -114,7 +114,7 @@ async fn store_missing_records(node: &Node, listing: &RevocationListing) -> Resu
         }
     }
     revocations.delete_superseded_records(listing).await;
-    Ok(())
+    get_ownership(node).mark_revocations_complete().await
 }
 
 /// Raises the sequence to the Unix time. Changes then outrank the stored records even if the
@@ -131,6 +131,13 @@ pub async fn store_revocation_state(node: &Node, device: &str) -> Result<()> {
     let topology = node.topology.directory.get_topology();
     let is_revoked = topology.revoked_devices.contains(device);
     revocations.store_record(device, topology.revocations.sequence, is_revoked).await
+}
+
+/// Fails if `devices` exceed the limits on the number or the names of revoked devices.
+pub fn check_revocable(devices: &[String]) -> Result<()> {
+    let mut topology = Topology::default();
+    let mut changes = devices.iter().cloned().map(Change::RevokeDevice);
+    changes.try_for_each(|change| topology.apply_change(change)).map_err(convert_placement_error)
 }
 
 /// Brings this node's topology up to date.

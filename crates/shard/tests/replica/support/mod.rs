@@ -4,7 +4,10 @@ mod model;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -14,11 +17,17 @@ use lazypage_layers::{CacheOptions, LayerStore};
 pub use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{
     ClusterId, ClusterMetadata, LeaseRequest, Ownership, RebuildReport, Shard, ShardConfig,
+    Takeover,
 };
 pub use model::*;
-use tokio::{task::AbortHandle, time::sleep};
+use tokio::{
+    task::AbortHandle,
+    time::{Instant, sleep},
+};
 
 const SHARD_ID: u32 = 0;
+/// Each day of a deferral of deletes lasts a minute.
+const DEFERRAL_SPEEDUP: u32 = 24 * 60;
 
 /// Returns settings under which a superseded snapshot expires after a second.
 pub fn create_short_retention_config() -> ShardConfig {
@@ -43,6 +52,10 @@ pub struct TestMetadata {
     cluster_id: ClusterId,
     claim: std::sync::OnceLock<String>,
     ids: parking_lot::Mutex<BTreeSet<u64>>,
+    /// The end of the deferral, in milliseconds since `start_time`.
+    deferral_end_ms: parking_lot::Mutex<Option<u64>>,
+    activation_count: AtomicU64,
+    start_time: Instant,
 }
 
 impl TestMetadata {
@@ -52,6 +65,9 @@ impl TestMetadata {
             cluster_id: self.cluster_id,
             claim: self.claim.clone(),
             ids: self.ids.lock().clone().into(),
+            deferral_end_ms: (*self.deferral_end_ms.lock()).into(),
+            activation_count: self.get_activation_count().into(),
+            start_time: self.start_time,
         })
     }
 }
@@ -92,12 +108,27 @@ impl ClusterMetadata for TestMetadata {
         Ok(())
     }
 
-    fn list_addresses(&self) -> BTreeSet<String> {
-        BTreeSet::new()
+    fn get_activation_count(&self) -> u64 {
+        self.activation_count.load(Relaxed)
     }
 
-    async fn check_servers_stopped(&self, _: BTreeSet<String>) -> Result<(), String> {
+    async fn commit_deferral(&self, activation_count: u64, duration: Duration) -> Result<()> {
+        let end_time = self.start_time.elapsed() + duration / DEFERRAL_SPEEDUP;
+        if activation_count == self.get_activation_count() {
+            *self.deferral_end_ms.lock() = Some(end_time.as_millis() as u64);
+        }
         Ok(())
+    }
+
+    async fn commit_activation(&self) -> Result<()> {
+        *self.deferral_end_ms.lock() = None;
+        self.activation_count.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    fn get_deferral_end_ms(&self) -> Option<u64> {
+        let now_ms = self.start_time.elapsed().as_millis() as u64;
+        self.deferral_end_ms.lock().filter(|end_ms| now_ms < *end_ms)
     }
 }
 
@@ -124,6 +155,9 @@ impl TestShard {
             cluster_id: rand::random(),
             claim: Default::default(),
             ids: Default::default(),
+            deferral_end_ms: Default::default(),
+            activation_count: Default::default(),
+            start_time: Instant::now(),
         });
         let mut shard = Self { cluster, store, config, replicas, ownerships, metadata };
         let node_ids = shard.cluster.list_node_ids();
@@ -212,7 +246,7 @@ impl TestShard {
 
     pub async fn take_over_storage(&self, force: bool) -> Result<()> {
         self.wait_for_leader().await.check_takeover().await?;
-        self.ownerships[&2].0.take_over_storage(force).await
+        self.ownerships[&2].0.take_over_storage(Takeover { force, ..Default::default() }).await
     }
 
     /// Does what `lazypage cluster rebuild` does.
@@ -225,6 +259,14 @@ impl TestShard {
 
     /// Cuts the power of all nodes, starts them again and returns the leader.
     pub async fn restart_all_nodes(&mut self) -> Shard {
+        let leader = self.restart_without_activation().await;
+        let ownership = self.ownerships[&1].0.clone();
+        // As `lazypage cluster activate` does.
+        tokio::spawn(async move { ownership.end_deferral().await });
+        leader
+    }
+
+    pub async fn restart_without_activation(&mut self) -> Shard {
         self.crash_all_nodes().await;
         for node_id in self.cluster.list_node_ids() {
             self.restart_node(node_id).await;
