@@ -96,7 +96,7 @@ impl Shard {
         if ids.is_empty() { Ok(None) } else { self.find_missing_object().await }
     }
 
-    fn list_referenced_objects(&self) -> Vec<ObjectId> {
+    pub(crate) fn list_referenced_objects(&self) -> Vec<ObjectId> {
         let state = self.lock_state();
         state.iter_volumes().flat_map(|it| it.iter_extents()).map(|it| it.object).collect()
     }

@@ -48,6 +48,7 @@ mod view;
 mod volumes;
 mod writes;
 
+pub use background::MissingObjects;
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use lazypage_layers::RawPage;

@@ -1,10 +1,12 @@
 //! The cluster's own view of its nodes, shards, hot volumes and stores.
 
+mod durability;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
-use lazypage_shard::StorageFault;
+use lazypage_shard::{MissingObjects, StorageFault};
 use lazypage_store::StoreReport;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -30,6 +32,7 @@ struct VolumeTotals {
 #[serde(default)]
 struct ShardReport {
     leader: String,
+    missing_objects: Option<MissingObjects>,
     storage_faults: Vec<StorageFault>,
 }
 
@@ -45,6 +48,7 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         deletes_deferred_until_ms,
     } = serde_json::from_str(&reply)?;
 
+    let zone_column: &[&str] = if status.topology.has_zones() { &["zone"] } else { &[] };
     let node_columns = [
         "name",
         "state",
@@ -55,7 +59,8 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         "max_lag_entries",
         "log_bytes",
     ];
-    let mut report = Report::from_list("nodes", list_nodes(&status), &node_columns);
+    let mut report =
+        Report::from_list("nodes", list_nodes(&status), &[&node_columns, zone_column].concat());
     report.append_report(report_shards(&status));
     let blocked_replicas = list_blocked_replicas(&status);
     if !blocked_replicas.is_empty() {
@@ -63,6 +68,17 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         report.append_report(Report::from_list("blocked_replicas", blocked_replicas, &columns));
     }
     let stores = Stores::connect(global).and_then(|stores| stores.list_stores());
+    let unsafe_placements =
+        durability::list_unsafe_placements(&status, stores.as_deref().unwrap_or_default());
+    if !unsafe_placements.is_empty() {
+        report.append_report(Report::from_list(
+            "unsafe_placements",
+            unsafe_placements,
+            &["name", "reason"],
+        ));
+    }
+    let audits = Vec::from_iter(shards.iter().map(|shard| shard.missing_objects.as_ref()));
+    durability::append_missing_objects(&mut report, &audits);
     let storage_faults = list_storage_faults(&shards, stores.as_deref().unwrap_or_default());
     if !storage_faults.is_empty() {
         let columns = ["process", "step", "shard_count", "message"];
@@ -87,7 +103,7 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
             report.append_report(Report::from_list(
                 "stores",
                 stores.iter().map(convert_store).collect(),
-                &columns,
+                &[&columns, zone_column].concat(),
             ));
         }
         Err(error) => eprintln!("note: the stores are not listed: {error:#}"),
@@ -126,6 +142,7 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
         });
         json!({
             "name": node.address.name,
+            "zone": node.address.zone,
             "state": node.state,
             "is_live": observed.is_live,
             "device_address": node.address.device_address,
@@ -200,6 +217,7 @@ fn report_shards(status: &ClusterStatus) -> Report {
 fn convert_store(store: &StoreReport) -> Value {
     let mut json = store.status.as_ref().map_or_else(|| json!({}), |status| json!(status));
     json["name"] = json!(store.name);
+    json["zone"] = json!(store.zone);
     json["state"] = json!(store.state);
     json["is_live"] = json!(store.status.is_some());
     json

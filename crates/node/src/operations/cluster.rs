@@ -176,12 +176,12 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
             revocations::refresh_topology(node).await?;
             send_json(sink, json!(shard.rebuild_from_object_storage(*options).await?)).await
         }
-        ClusterOperation::Status => send_json(sink, describe_shard(context)).await,
+        ClusterOperation::Status => send_json(sink, describe_shard(context).await).await,
         ClusterOperation::ChangeTopology { .. } | ClusterOperation::ListRevokedDevices => Ok(()),
     }
 }
 
-fn describe_shard(context: &Context<'_>) -> Value {
+async fn describe_shard(context: &Context<'_>) -> Value {
     let Context { node, shard, .. } = *context;
     let hot_volumes: Vec<_> = (node.sequencers.list_write_rates().into_iter())
         .filter_map(|(volume_id, rate)| Some((shard.get_volume_info(volume_id).ok()?.name, rate)))
@@ -190,6 +190,7 @@ fn describe_shard(context: &Context<'_>) -> Value {
         .collect();
     json!({
         "leader": node.name,
+        "missing_objects": shard.find_missing_objects().await,
         "hot_volumes": hot_volumes,
         "storage": shard.get_statistics(),
         "storage_faults": shard.list_storage_faults(),

@@ -4,6 +4,7 @@
 //! each step takes effect only through a command that the state machine validates, and objects
 //! that a cancelled step leaves behind are swept later.
 
+mod audit;
 mod checkpoints;
 mod compaction;
 mod flush;
@@ -22,6 +23,7 @@ use std::{
     time::Duration,
 };
 
+pub use audit::MissingObjects;
 pub(crate) use flush::convert_tail;
 use lazypage_core::{Error, Result, VolumeId};
 use parking_lot::Mutex;
@@ -69,6 +71,7 @@ pub(crate) struct Background {
     faults: Mutex<BTreeMap<&'static str, FaultTracker>>,
     /// The error message of each volume whose last flush found a base missing or corrupt.
     damaged_volumes: Mutex<BTreeMap<VolumeId, String>>,
+    audit: watch::Sender<audit::AuditState>,
     compaction: compaction::CompactionState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
@@ -172,6 +175,7 @@ impl Shard {
             let loops = async {
                 tokio::join!(
                     biased;
+                    self.run_audit_loop(),
                     self.run_expiry_loop(term),
                     self.run_flush_loop(),
                     self.run_compaction_loop(term),
