@@ -138,7 +138,12 @@ impl LocalCluster {
 
     /// Kills `name` with SIGKILL, and waits for it to exit.
     pub fn kill_process(&self, name: &str) -> Result<()> {
-        self.end_processes(&[self.get_process(name)?.name], Duration::ZERO)
+        self.kill_processes(&[self.get_process(name)?.name])
+    }
+
+    /// Kills all of `names` at once with SIGKILL, and waits for them to exit.
+    pub fn kill_processes(&self, names: &[String]) -> Result<()> {
+        self.end_processes(names, Duration::ZERO)
     }
 
     /// Freezes `name` with SIGSTOP.

@@ -73,6 +73,7 @@ impl OwnCluster {
         let cluster_options = ClusterOptions {
             node_count: options.variations.node_count.unwrap_or(defaults.node_count),
             shard_count: options.variations.shard_count.unwrap_or(defaults.shard_count),
+            zone_count: options.variations.zone_count,
             binary: options.setup.lazypage_binary.clone(),
             ..defaults
         };
@@ -98,6 +99,18 @@ impl OwnCluster {
         own.cluster.test_hooks = Some(TestHooks::new(hook_directory));
         own.cluster.start_all()?;
         Ok(own)
+    }
+
+    /// Returns the indexes of the processes in the zone of the process `index`, in ascending order.
+    pub fn list_zone_processes(&self, index: usize) -> Result<Vec<usize>> {
+        let deployment = self.cluster.get_deployment();
+        let get_zone = |index: usize| {
+            let ProcessStatus { name, role, .. } = &self.processes[index];
+            let mut machines = deployment.machines.iter();
+            machines.find(|machine| machine.get_process_name(*role) == *name)?.zone.as_ref()
+        };
+        ensure!(get_zone(index).is_some(), "the cluster was created without --zones");
+        Ok((0..self.processes.len()).filter(|other| get_zone(*other) == get_zone(index)).collect())
     }
 
     fn write_configs(&mut self, tuning: &[String], has_proxies: bool) -> Result<()> {

@@ -123,6 +123,13 @@ pub struct Variations {
     /// The number of shards.
     #[arg(long = "shards", value_name = "COUNT", conflicts_with = "config")]
     pub shard_count: Option<u32>,
+    /// The number of zones, at least 3. Machine N is in zone N % COUNT.
+    #[arg(long = "zones", value_name = "COUNT", conflicts_with = "config")]
+    pub zone_count: Option<std::num::NonZeroU64>,
+    /// Kills the nodes and stores in the zone of the first database's leader at this time, for the
+    /// rest of the load.
+    #[arg(long, value_name = "SECONDS", requires = "zone_count", conflicts_with = "config")]
+    pub kill_zone_at_s: Option<f64>,
     /// Kills the node that leads the first database at this time, for the rest of the load.
     #[arg(long, value_name = "SECONDS", conflicts_with = "config")]
     pub kill_primary_at_s: Option<f64>,
@@ -197,6 +204,7 @@ impl Variations {
             ("--resident-percent", self.resident_percent, 0.0..=100.0),
             ("--on-disk-percent", self.on_disk_percent, 0.0..=100.0),
             ("--kill-primary-at-s", self.kill_primary_at_s, 0.0..=1e9),
+            ("--kill-zone-at-s", self.kill_zone_at_s, 0.0..=1e9),
             ("--process-fault-interval-s", self.process_fault_interval_s, 0.01..=1e9),
             ("--device-fault-interval-s", self.device_fault_interval_s, 0.01..=1e9),
             ("--message-fault-percent", self.message_fault_percent, 0.0..=100.0),

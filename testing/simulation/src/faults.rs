@@ -15,6 +15,9 @@ use crate::device::network::NetworkConditions;
 use crate::world::World;
 
 mod outages;
+mod zones;
+
+pub use zones::monitor_voter_zones;
 
 const MAX_SYNC_DELAYS_MS: [u64; 4] = [1, 10, 40, 300];
 /// Above the timeouts of an election, a demotion and a dead node.
@@ -91,6 +94,9 @@ impl FaultInjector {
             if random_bool(0.5) {
                 world.start_node(*stopped_id).await;
             }
+        }
+        if world.zone_count.is_some() && random_bool(0.25) {
+            return self.inject_zone_fault(node_id).await;
         }
         if self.model == FaultModel::LongOutages && random_bool(0.6) {
             return self.inject_outage(node_id).await;

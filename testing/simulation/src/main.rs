@@ -56,6 +56,9 @@ struct Arguments {
     /// What the clients do. By default, each seed draws a workload.
     #[arg(long)]
     workload: Option<WorkloadKind>,
+    /// Puts the nodes in three or four zones, and also injects faults of a whole zone.
+    #[arg(long = "zones")]
+    has_zones: bool,
 }
 
 fn main() -> ExitCode {
@@ -73,7 +76,7 @@ fn main() -> ExitCode {
 
 /// Prints one `name value` line per counter.
 fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
-    let &Arguments { workload, fault_model, .. } = arguments;
+    let &Arguments { workload, fault_model, has_zones, .. } = arguments;
     // SAFETY: the call only sets a timer of this process.
     unsafe { libc::alarm(SEED_TIMEOUT_S) };
     let cpu_limit = libc::rlimit { rlim_cur: SEED_CPU_LIMIT_S, rlim_max: SEED_CPU_LIMIT_S };
@@ -102,7 +105,7 @@ fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
         let runtime = builder.build().expect("a runtime");
         let counters = runtime.block_on(async {
             clock::start_clock();
-            run::run_simulation(directory, workload, fault_model).await
+            run::run_simulation(directory, workload, fault_model, has_zones).await
         });
         std::mem::forget(runtime);
         counters
@@ -149,6 +152,7 @@ fn run_seeds(arguments: &Arguments) -> ExitCode {
             if let Some(workload) = arguments.workload.and_then(|it| it.to_possible_value()) {
                 command.args(["--workload", workload.get_name()]);
             }
+            command.args(arguments.has_zones.then_some("--zones"));
             let output = command.output().expect("a child process");
             if !output.status.success() {
                 failure_count.fetch_add(1, Ordering::Relaxed);

@@ -50,11 +50,12 @@ pub async fn run_simulation(
     directory: PathBuf,
     kind: Option<WorkloadKind>,
     model: Option<FaultModel>,
+    has_zones: bool,
 ) -> BTreeMap<&'static str, u64> {
     let drawn_kind = if random_bool(0.5) { WorkloadKind::Pages } else { WorkloadKind::Sql };
     let has_ownership = kind == Some(WorkloadKind::Operations);
     let (drawn_model, world) =
-        (FaultModel::draw_model(), World::start(directory, has_ownership).await);
+        (FaultModel::draw_model(), World::start(directory, has_ownership, has_zones).await);
     let mut injector = FaultInjector::new(world.clone(), model.unwrap_or(drawn_model));
     match kind.unwrap_or(drawn_kind) {
         WorkloadKind::Pages => {

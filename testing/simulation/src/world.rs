@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::clock::START_UNIX_TIME;
 use crate::device::{leases::LeaseLog, network::NetworkConditions};
+use crate::faults::monitor_voter_zones;
 use crate::node::Node;
 
 /// The counter that identifies a run's history.
@@ -39,6 +40,8 @@ pub struct World {
     pub storage: FaultyStore,
     /// Whether the nodes claim the storage and announce their starts, as real ones do.
     pub has_ownership: bool,
+    /// If present, node N is in zone N % `zone_count`.
+    pub zone_count: Option<u64>,
     pub founding_nodes: Vec<NodeAddress>,
     pub shard_config: ShardConfig,
     pub placement_config: PlacementConfig,
@@ -50,9 +53,10 @@ pub struct World {
     counters: Arc<Mutex<BTreeMap<&'static str, u64>>>,
 }
 
-fn build_address(id: NodeId) -> NodeAddress {
+fn build_address(id: NodeId, zone_count: Option<u64>) -> NodeAddress {
+    let zone = zone_count.map(|count| format!("zone{}", id % count));
     let name = format!("node{id}");
-    NodeAddress { id, peer_address: name.clone(), device_address: name.clone(), name, zone: None }
+    NodeAddress { id, peer_address: name.clone(), device_address: name.clone(), name, zone }
 }
 
 /// Draws settings under which flushes, compactions, checkpoints and sweeps run all the time.
@@ -81,8 +85,9 @@ fn draw_shard_config(start_time: Instant) -> ShardConfig {
 
 impl World {
     /// Starts a new cluster. `directory` has the token key.
-    pub async fn start(directory: PathBuf, has_ownership: bool) -> Arc<Self> {
-        Self { has_ownership, ..Self::new(directory) }.bootstrap_nodes().await
+    pub async fn start(directory: PathBuf, has_ownership: bool, has_zones: bool) -> Arc<Self> {
+        let zone_count = has_zones.then(|| random_range(3..=4));
+        Self { has_ownership, ..Self::new(directory, zone_count) }.bootstrap_nodes().await
     }
 
     /// Loses every node, and starts a new cluster on the same object storage.
@@ -93,7 +98,7 @@ impl World {
             storage: self.storage.clone(),
             shard_config: self.shard_config.clone(),
             counters: self.counters.clone(),
-            ..Self::new(self.directory.clone())
+            ..Self::new(self.directory.clone(), self.zone_count)
         };
         successor.bootstrap_nodes().await
     }
@@ -104,11 +109,15 @@ impl World {
             world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
         }
         tokio::spawn(world.clone().monitor_leaders());
+        if world.zone_count.is_some() {
+            tokio::spawn(monitor_voter_zones(world.clone()));
+        }
         world
     }
 
-    fn new(directory: PathBuf) -> Self {
-        let (start_time, node_count) = (Instant::now(), random_range(3..=5));
+    fn new(directory: PathBuf, zone_count: Option<u64>) -> Self {
+        let node_counts = if zone_count.is_some() { 4..=7 } else { 3..=5 };
+        let (start_time, node_count) = (Instant::now(), random_range(node_counts));
         let dead_node_timeout = Duration::from_secs(random_range(3..10));
         let demotion_timeout = Duration::from_millis(random_range(500..3000));
         Self {
@@ -120,7 +129,8 @@ impl World {
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),
             has_ownership: false,
-            founding_nodes: (1..=3).map(build_address).collect(),
+            zone_count,
+            founding_nodes: (1..=3).map(|id| build_address(id, zone_count)).collect(),
             shard_config: draw_shard_config(start_time),
             placement_config: PlacementConfig {
                 demotion_timeout,
@@ -208,8 +218,10 @@ impl World {
         self.disks[&node_id].set_failing(false);
         // After a force, any node may be the only one that knows the cluster.
         let addresses = match self.has_ownership {
-            true => self.disks.keys().copied().map(build_address).collect(),
-            false => [&self.founding_nodes[..], &[build_address(node_id)]].concat(),
+            true => self.disks.keys().map(|id| build_address(*id, self.zone_count)).collect(),
+            false => {
+                [&self.founding_nodes[..], &[build_address(node_id, self.zone_count)]].concat()
+            }
         };
         let directory = self.directories.lock().remove(&node_id);
         let directory = directory.unwrap_or_else(|| Directory::open(None, &addresses));

@@ -46,6 +46,14 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
 }
 
 #[test]
+fn zone_faults_lose_no_commit_and_halt_no_group_of_three_voters() {
+    let report = run_simulation(&["--workload", "pages", "--zones", "--seed-count", "24"], "off");
+    let names =
+        ["zone_partitions", "zone_crashes", "zone_losses", "zone_faults_in_joint_memberships"];
+    assert_counters(&report, &names);
+}
+
+#[test]
 fn forces_rebuilds_and_purges_show_no_violation() {
     let report = run_simulation(&["--workload", "operations", "--seed-count", "24"], "off");
     let names = [

@@ -140,11 +140,13 @@ impl<'a> Injector<'a> {
             return Ok(None);
         }
         let locked_indexes = match fault.action {
-            _ if is_partition => 0..0,
-            Action::KillAll => 0..self.process_locks.len(),
-            _ => index..index + 1,
+            _ if is_partition => Vec::new(),
+            Action::KillAll => Vec::from_iter(0..self.process_locks.len()),
+            Action::KillZone => self.own.list_zone_processes(index)?,
+            _ => vec![index],
         };
-        let _locks: Vec<_> = self.process_locks[locked_indexes].iter().map(Mutex::lock).collect();
+        let _locks: Vec<_> =
+            locked_indexes.iter().map(|index| self.process_locks[*index].lock()).collect();
         if !is_partition && cluster.get_process(&process.name)?.pid.is_none() {
             // It has crashed, which `watch_servers` reports.
             return Ok(None);
@@ -161,6 +163,14 @@ impl<'a> Injector<'a> {
                 cluster.kill_all()?;
                 wait_for_end();
                 cluster.start_all()
+            }
+            Action::KillZone => {
+                let names = Vec::from_iter(
+                    locked_indexes.iter().map(|index| self.own.processes[*index].name.clone()),
+                );
+                cluster.kill_processes(&names)?;
+                wait_for_end();
+                names.iter().try_for_each(|name| cluster.start_process(name).map(drop))
             }
             Action::Wipe => cluster.wipe_process(&process.name).and_then(|()| restart_at_end()),
             Action::Rollback => {

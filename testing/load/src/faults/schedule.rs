@@ -25,6 +25,8 @@ pub enum Action {
     Kill,
     /// Kills every node and store, whatever the target.
     KillAll,
+    /// Kills every node and store in its zone.
+    KillZone,
     Pause,
     /// Kills it, and deletes its data.
     Wipe,
@@ -98,11 +100,12 @@ impl From<&WorkloadFault> for Fault {
 pub fn list_run_faults(workload: &Workload, variations: &Variations) -> Vec<Fault> {
     let duration_s = workload.duration_s;
     let mut faults: Vec<Fault> = workload.faults.iter().map(Fault::from).collect();
-    faults.extend(variations.kill_primary_at_s.map(|at_s| Fault {
-        at_s,
-        duration_s: duration_s - at_s,
-        action: Action::Kill,
-        target: Target::Primary,
+    let kills = [
+        (variations.kill_primary_at_s, Action::Kill),
+        (variations.kill_zone_at_s, Action::KillZone),
+    ];
+    faults.extend(kills.into_iter().filter_map(|(at_s, action)| {
+        Some(Fault { at_s: at_s?, duration_s: duration_s - at_s?, action, target: Target::Primary })
     }));
     faults.retain(|fault| fault.at_s < duration_s);
     if let Some(interval_s) = variations.process_fault_interval_s {
