@@ -105,7 +105,7 @@ Real processes, strict one-page commits from 8 clients, 4 shards, on a busy 32-c
 
 ## Not done
 Replicas never move for load, so a run of slow neighbours stays busier than the rest. Load is measured in commands, so a shard that only
-serves reads at old snapshots looks idle. Zones are not modelled.
+serves reads at old snapshots looks idle. [Zones](zones.md) came later.
 
 ## Leader balancing ended reservations
 
