@@ -5,6 +5,7 @@
 mod export;
 mod import;
 mod pages;
+mod restore_marker;
 mod resume_file;
 mod sqlite_file;
 mod transfer;

@@ -1,6 +1,6 @@
 //! A bounded list of the ids of recent requests, by which a delayed duplicate is recognized.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,15 @@ impl<Id: PartialEq, const LIMIT: usize, Value> RecentIds<Id, LIMIT, Value> {
             self.0.push_back((id, value));
             self.0.drain(..self.0.len().saturating_sub(LIMIT));
         }
+    }
+}
+
+impl<Id: Copy + Ord, const LIMIT: usize> RecentIds<Id, LIMIT> {
+    /// Adds the newest of `ids` that are absent and fit. They are oldest first, and precede all others.
+    pub fn insert_older_ids(&mut self, ids: Vec<Id>) {
+        let mut present = BTreeSet::from_iter(self.iter_ids().copied());
+        let absent = ids.into_iter().rev().filter(|id| present.insert(*id));
+        absent.take(LIMIT.saturating_sub(self.0.len())).for_each(|id| self.0.push_front((id, ())));
     }
 }
 

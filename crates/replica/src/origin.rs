@@ -21,6 +21,9 @@ pub(crate) struct WriteOrigin {
     /// The first id whose refusal the servers may have lost. The ids from this one up to the
     /// entry's own are cancelled before the entry is sent, since another copy may retry under them.
     pub unconfirmed_id: Option<TransactionId>,
+    /// The instance id of the copy of the replica that queued it without a creation LSN.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub instance_id: Option<u64>,
 }
 
 impl OutboxEntry {
@@ -51,17 +54,23 @@ impl ReplicaState {
     /// Returns the age by which the servers date `entry`, if it or its first attempt has no creation LSN.
     pub fn find_write_age(&self, entry: &OutboxEntry, device_time_ms: u64) -> Option<WriteAge> {
         let queued_at_ms = entry.origin.queued_at_ms.or_else(|| self.find_queue_time_ms(entry))?;
-        Some(WriteAge { queued_at_ms, device_time_ms })
+        let may_be_repeated = entry.is_sent || entry.origin.instance_id != Some(self.instance_id);
+        Some(WriteAge { queued_at_ms, device_time_ms, may_be_repeated })
     }
 
-    /// Like [`Self::find_write_age`], if the entry `id` is a retry, whose creation LSN is an estimate.
+    /// Like [`Self::find_write_age`], if the entry `id` is a retry, whose creation LSN is an estimate,
+    /// or has no such LSN and may be repeated. Call it before the entry is marked as sent.
     pub(crate) fn find_retry_age(
         &self,
         id: TransactionId,
         platform: &dyn Platform,
     ) -> Option<WriteAge> {
-        let entry = self.find_entry(id).filter(|entry| entry.reference.created_lsn.is_some())?;
-        let queued_at_ms = entry.origin.queued_at_ms?;
-        Some(WriteAge { queued_at_ms, device_time_ms: platform.get_unix_time_ms() })
+        let entry = self.find_entry(id)?;
+        let is_dated = entry.reference.created_lsn.is_some();
+        if is_dated && entry.origin.queued_at_ms.is_none() {
+            return None;
+        }
+        self.find_write_age(entry, platform.get_unix_time_ms())
+            .filter(|age| is_dated || age.may_be_repeated)
     }
 }

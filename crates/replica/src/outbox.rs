@@ -176,6 +176,7 @@ impl ReplicaState {
         if let Some(script) = script {
             if entry.reference.created_lsn.is_none() {
                 entry.origin.queued_at_ms = Some(script.time_ms);
+                entry.origin.instance_id.get_or_insert(self.instance_id);
             }
             let is_uploaded = entry.pages.is_none();
             let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;

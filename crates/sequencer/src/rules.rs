@@ -151,7 +151,11 @@ mod tests {
             [(11, 38, 38, 11), (11, 39, 0, 1), (11, 0, 39, 1), (0, 39, 39, 0)]
         {
             let reference = WriteRef { created_lsn: Some(lsn), ..WriteRef::default() };
-            let age = WriteAge { queued_at_ms: 0, device_time_ms: device_day * DAY_MS };
+            let age = WriteAge {
+                queued_at_ms: 0,
+                device_time_ms: device_day * DAY_MS,
+                may_be_repeated: false,
+            };
             let bounded = bound_retry_creation(reference, age, node_day * DAY_MS, retention);
             assert_eq!(bounded.created_lsn, Some(expected));
         }

@@ -192,6 +192,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
                 .submission
                 .user_version
                 .filter(|_| disposition == Disposition::Success),
+            is_undated: turn.submission.is_undated,
             record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome, keys },
             transition: Transition {
                 head,

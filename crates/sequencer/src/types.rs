@@ -77,6 +77,8 @@ pub struct Submission {
     pub has_searched_all_layers: bool,
     /// The version that must not be below the volume's minimum when the write takes effect.
     pub user_version: Option<i32>,
+    /// Whether it is a script that was queued before its replica's first sync.
+    pub is_undated: bool,
     /// The reservation ticket that the write carries.
     pub ticket: Option<TicketUse>,
 }
@@ -152,6 +154,8 @@ pub struct Entry {
     pub base_outcome_count: u64,
     /// [`Submission::user_version`], unless the write is refused.
     pub user_version: Option<i32>,
+    /// [`Submission::is_undated`].
+    pub is_undated: bool,
     /// Its outcome must not be revealed before the entry is applied.
     pub record: OutcomeRecord,
     /// For `handle_proposed`.

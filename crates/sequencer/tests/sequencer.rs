@@ -49,6 +49,7 @@ impl Driver {
             time_ms: 0,
             searched_count: self.sequencer.get_applied_count().unwrap_or(0),
             has_searched_all_layers: false,
+            is_undated: false,
             user_version: None,
             ticket: None,
         }

@@ -126,6 +126,8 @@ pub(crate) enum Operation {
     ReplayableLease(VolumeId, VolumeOperation),
     /// Takes over the purge watermark of an earlier generation.
     AdoptPurgeWatermark(ObjectId),
+    /// Takes over the deleted names of earlier generations, oldest first.
+    AdoptDeletedNames(Vec<Digest>),
 }
 
 impl Operation {
@@ -218,6 +220,9 @@ pub(crate) struct Write {
     /// Present for a commit that has a key list.
     #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub catalog_changes: Option<Vec<CatalogChange>>,
+    /// See [`crate::WriteProposal::is_undated`].
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub is_undated: bool,
 }
 
 /// A write, as the tail keeps it.

@@ -120,8 +120,15 @@ impl Shard {
             let names = self.reserve_names().await?;
             target = Some((self.ensure_generation(names.term).await?.current, names));
         }
-        let Sources { volumes, time, oldest_generation, damage, purge_watermark, .. } =
-            self.find_sources(options.allow_damaged).await?;
+        let Sources {
+            volumes,
+            time,
+            oldest_generation,
+            damage,
+            purge_watermark,
+            deleted_names,
+            ..
+        } = self.find_sources(options.allow_damaged).await?;
         let failures = Vec::from_iter(damage.map(|error| {
             let reason = format!("shard {}: {}", self.id, error.message);
             // Otherwise a loss in an old generation would fail every later rebuild.
@@ -160,6 +167,9 @@ impl Shard {
             if let Some(watermark) = purge_watermark {
                 self.propose_in_term(names.term, Operation::AdoptPurgeWatermark(watermark)).await?;
             }
+            let operation =
+                Operation::AdoptDeletedNames(deleted_names.iter_ids().copied().collect());
+            self.propose_in_term(names.term, operation).await?;
             if report.failures.iter().all(|failure| failure.is_adopted) {
                 let report = report.clone().into();
                 let operation = Operation::AdoptGenerations { oldest_generation, report };

@@ -42,6 +42,8 @@ pub struct WriteProposal {
     pub change: Option<PageChange>,
     /// What the key list in `record` changes in the catalog at `base`.
     pub catalog_changes: Vec<CatalogChange>,
+    /// Whether the write was queued before its replica's first sync, and so names only its volume's name.
+    pub is_undated: bool,
 }
 
 /// The pages of one commit.

@@ -68,6 +68,7 @@ impl Shard {
             mut record,
             change,
             catalog_changes,
+            is_undated,
         } = proposal;
         let (unflushed_bytes, table) = {
             let state = self.lock_state();
@@ -116,6 +117,7 @@ impl Shard {
             base_outcome_count,
             periods,
             catalog_changes: commit.is_some().then_some(catalog_changes),
+            is_undated,
             entry: TailEntry { record, commit },
             user_version,
             rowid_changes,

@@ -5,7 +5,10 @@ use std::{io, path::Path};
 use atomic_write_file::AtomicWriteFile;
 use lazypage_core::{Lsn, Result, bail, error, wire::SnapshotInfo};
 
-use super::{Admin, Progress, sqlite_file::find_side_file, transfer::TransferPlan};
+use super::{
+    Admin, Progress, restore_marker::write_marker, sqlite_file::find_side_file,
+    transfer::TransferPlan,
+};
 use crate::file_store::system::write_all_at;
 
 const RANGE_BYTES: usize = 4 << 20;
@@ -28,6 +31,8 @@ impl Admin {
             |cause: io::Error| error!(Io, "cannot write {}: {cause}", path.display());
         check_output_path(path)?;
         let snapshot = self.get_snapshot_info(name, lsn)?;
+        let undated_lsn = self.get_volume_info(name)?.first_undated_lsn;
+        let needs_marker = undated_lsn.is_some_and(|lsn| lsn <= snapshot.id.lsn);
         let output = AtomicWriteFile::open(path).map_err(convert_error)?;
 
         let page_size = snapshot.page_size;
@@ -35,7 +40,10 @@ impl Admin {
         let plan = TransferPlan { page_size, page_count: snapshot.page_count, pages_per_range };
         plan.run_transfer(on_progress, |_, indexes| {
             let offset = u64::from(indexes.start) * page_size.as_usize() as u64;
-            let bytes = self.read_page_range(name, &snapshot, indexes)?;
+            let mut bytes = self.read_page_range(name, &snapshot, indexes)?;
+            if needs_marker && offset == 0 {
+                write_marker(&mut bytes, name);
+            }
             write_all_at(output.as_file(), &bytes, offset).map_err(convert_error)
         })?;
 

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::{
     Admin, Progress, find_frame, generate_id_bytes, reference_by_name,
+    restore_marker::has_marker,
     resume_file::ResumeFile,
     sqlite_file::{IsolatedFile, SourceError, SqliteFile},
     transfer::TransferPlan,
@@ -85,6 +86,7 @@ impl Admin {
             import.resumed_chunks = import.list_staged_chunks()?;
         }
         if import.resumed_chunks.is_none() {
+            let is_restore = is_restore || import.has_restore_marker()?;
             import.create_hidden_volume(page_size, is_restore)?;
             resume_file.iter().for_each(|file| file.write_volume_id(import.volume_id, page_size));
         }
@@ -120,6 +122,13 @@ impl Import<'_> {
     /// A hidden volume gets one commit, so its id also serves as that commit's.
     fn get_transaction_id(&self) -> TransactionId {
         TransactionId(self.volume_id.0)
+    }
+
+    fn has_restore_marker(&self) -> Result<bool> {
+        let mut is_marked = false;
+        let indexes = 0..self.source.page_count.min(1);
+        self.read_pages(indexes, |_, page| is_marked = has_marker(page, self.name))?;
+        Ok(is_marked)
     }
 
     /// The id is always new. A previous one may have been published and deleted, and replicas of

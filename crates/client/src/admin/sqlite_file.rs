@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use descriptor::SharedFile;
+pub(super) use header::{CHANGE_COUNTER_OFFSET, MAGIC, VERSION_VALID_FOR_OFFSET};
 use header::{DatabaseHeader, HEADER_BYTES};
 pub use isolation::IsolatedFile;
 

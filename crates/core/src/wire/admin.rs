@@ -131,6 +131,8 @@ pub struct VolumeInfo {
     /// Per copy.
     pub stored_bytes: u64,
     pub minimum_user_version: Option<i32>,
+    /// The first commit of a write that was queued before its replica's first sync.
+    pub first_undated_lsn: Option<Lsn>,
 }
 
 /// A volume that can still be undeleted.

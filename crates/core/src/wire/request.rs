@@ -114,7 +114,8 @@ pub struct Exchange {
     pub guards: Vec<WriteGuard>,
     /// The device's Unix time in milliseconds, if a write has no `created_lsn`.
     pub device_time_ms: Option<u64>,
-    /// The age of each retry in `writes` whose first attempt has no `created_lsn` in this history.
+    /// The age of each retry in `writes` whose first attempt has no `created_lsn` in this history,
+    /// and of each write without one that [may be repeated](WriteAge::may_be_repeated).
     #[serde(with = "crate::decoded_size::counted_list")]
     pub retry_ages: Vec<(TransactionId, WriteAge)>,
 }
@@ -174,6 +175,9 @@ pub struct WriteRef {
 pub struct WriteAge {
     pub queued_at_ms: u64,
     pub device_time_ms: u64,
+    /// An earlier request or another copy of the replica may have carried the write. Without a
+    /// `created_lsn`, it then counts as older than any restore of its volume, whatever the clocks say.
+    pub may_be_repeated: bool,
 }
 
 /// One transaction.

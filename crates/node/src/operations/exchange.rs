@@ -29,13 +29,14 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
 /// Applies [`bound_creation`]. A write from before the volume's restore is dated to LSN 0 too, since the
-/// imported file may contain it.
+/// imported file may contain it. So is one that [`WriteAge::may_be_repeated`].
 pub(super) fn date_write(
     context: &Context<'_>,
     volume_id: VolumeId,
     reference: WriteRef,
     queued_at_ms: u64,
     device_time_ms: Option<u64>,
+    may_be_repeated: bool,
 ) -> Result<WriteRef> {
     let retention = context.shard.get_complete_outcome_age(volume_id)?;
     let now_ms = context.node.clock.read_time_ms();
@@ -43,7 +44,7 @@ pub(super) fn date_write(
         && let Some(restored_at_ms) = context.shard.get_restore_time_ms(volume_id)?
     {
         let clock_lead_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(now_ms));
-        if queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms {
+        if may_be_repeated || queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms {
             return Ok(WriteRef { created_lsn: Some(0), ..reference });
         }
     }
@@ -108,11 +109,19 @@ pub async fn run_exchange(
             if let Intent::Script { script, .. } = &write.intent {
                 queued_at_ms = Some(script.time_ms);
             }
+            let age = retry_ages.get(&write.reference.id).copied();
             if let Some(queued_at_ms) = queued_at_ms {
-                write.reference =
-                    date_write(context, volume_id, write.reference, queued_at_ms, device_time_ms)?;
+                let may_be_repeated = age.is_some_and(|age| age.may_be_repeated);
+                write.reference = date_write(
+                    context,
+                    volume_id,
+                    write.reference,
+                    queued_at_ms,
+                    device_time_ms,
+                    may_be_repeated,
+                )?;
             }
-            if let Some(&age) = retry_ages.get(&write.reference.id) {
+            if let Some(age) = age {
                 write.reference = date_retry(context, volume_id, write.reference, age)?;
             }
             loaded_writes.push(write);

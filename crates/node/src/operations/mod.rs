@@ -111,8 +111,14 @@ pub async fn run_operation(
             let volume_id = context.resolve_linearizably(volume).await?;
             if let Some(age) = age {
                 let (queued_at_ms, time_ms) = (age.queued_at_ms, Some(age.device_time_ms));
-                reference =
-                    exchange::date_write(context, volume_id, reference, queued_at_ms, time_ms)?;
+                reference = exchange::date_write(
+                    context,
+                    volume_id,
+                    reference,
+                    queued_at_ms,
+                    time_ms,
+                    age.may_be_repeated,
+                )?;
                 reference = exchange::date_retry(context, volume_id, reference, age)?;
             }
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {

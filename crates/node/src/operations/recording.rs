@@ -158,7 +158,10 @@ pub async fn record_writes(
                     write.requires.extend(required.map(|(reference, _)| *reference));
                     let view_lsn =
                         write.reference.created_lsn.map_or(base.lsn, |lsn| lsn.min(base.lsn));
-                    let view = WriteView::new(Some(view_lsn), &write.requires);
+                    let is_undated =
+                        matches!(&write.intent, Intent::Script { view, .. } if view.is_undated);
+                    let view =
+                        WriteView { is_undated, ..WriteView::new(Some(view_lsn), &write.requires) };
                     Intent::Script { script: Arc::new(recorded.to_wire()), view }
                 }
                 Err(error) => Intent::Refused(error.clone()),

@@ -123,6 +123,7 @@ impl<'a> Writer<'a> {
                 searched_count: lookup.outcome_count,
                 has_searched_all_layers: reference.is_supplied,
                 user_version,
+                is_undated: matches!(intent, Intent::Script { view, .. } if view.is_undated),
                 ticket,
             };
             let turn_result = match intent {

@@ -32,11 +32,17 @@ pub struct WriteView {
     pub created_lsn: Option<Lsn>,
     /// The device's earlier writes that this one builds on.
     pub required_ids: Vec<TransactionId>,
+    /// Whether the write was queued before its replica's first sync.
+    pub is_undated: bool,
 }
 
 impl WriteView {
     pub fn new(created_lsn: Option<Lsn>, requires: &[WriteRef]) -> Self {
-        Self { created_lsn, required_ids: requires.iter().map(|required| required.id).collect() }
+        Self {
+            created_lsn,
+            is_undated: created_lsn.is_none(),
+            required_ids: requires.iter().map(|required| required.id).collect(),
+        }
     }
 }
 

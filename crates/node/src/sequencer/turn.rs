@@ -288,7 +288,7 @@ impl Turn {
         let (term, volume_id) = (sequencer.term, self.head.snapshot.volume_id);
         // No failure can be reported between the machine's check and the proposal.
         let (outcome, head, result) = sequencer.update_machine(|machine, _| {
-            let Entry { base, base_outcome_count, user_version, record, transition } =
+            let Entry { base, base_outcome_count, user_version, is_undated, record, transition } =
                 machine.build_entry(effect)?;
             let outcome = record.outcome.clone();
             let proposal = WriteProposal {
@@ -299,6 +299,7 @@ impl Turn {
                 user_version,
                 record,
                 change,
+                is_undated,
                 catalog_changes: transition.catalog_changes.clone(),
             };
             let result = sequencer.shard.propose_write(proposal)?;

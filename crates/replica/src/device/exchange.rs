@@ -202,6 +202,9 @@ impl Device {
         sync_kind: Option<SyncKind>,
     ) -> Result<Call> {
         let guards = self.state.build_guards(batch);
+        let retry_ages = (batch.ids.iter())
+            .filter_map(|&id| Some((id, self.state.find_retry_age(id, platform)?)))
+            .collect();
         let writes = self.state.build_writes(batch)?;
         let queued = writes.iter().filter(|write| !matches!(write.body, WriteBody::Cancel(_)));
         let prelude = batch.record_prelude.iter();
@@ -225,9 +228,7 @@ impl Device {
                 .filter(|it| !writes.is_empty() || Some(it.lsn) != self.state.get_lsn()),
             guards,
             device_time_ms: None,
-            retry_ages: (batch.ids.iter())
-                .filter_map(|&id| Some((id, self.state.find_retry_age(id, platform)?)))
-                .collect(),
+            retry_ages,
             writes,
             ticket: ticket_number,
             reserve: ticket.and_then(|ticket| ticket.reserve),

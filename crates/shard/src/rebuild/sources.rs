@@ -21,7 +21,7 @@ use crate::{
     deletion::sort_by_deletion,
     naming::extract_generation,
     ownership::check_shard_count,
-    state::{Deletion, Volume},
+    state::{DeletedNames, Deletion, Volume},
 };
 
 /// The number of consecutive generations through which a volume's id is followed.
@@ -50,6 +50,8 @@ pub(super) struct Sources {
     pub oldest_generation: u32,
     /// The highest purge watermark of the checkpoints.
     pub purge_watermark: Option<ObjectId>,
+    /// The deleted names of the checkpoints.
+    pub deleted_names: DeletedNames,
     /// Why the volumes of the generations before that one are unknown.
     pub damage: Option<Error>,
     /// For each generation that was read, the volumes that it has or had.
@@ -88,6 +90,7 @@ impl Sources {
         volumes.retain(|volume| !self.has_successor(volume, generation));
         self.known_ids.push((generation, ids));
         self.purge_watermark = self.purge_watermark.max(header.purge_watermark);
+        self.deleted_names.insert_older_ids(header.iter_deleted_names().collect());
         sort_by_deletion(&header, &mut volumes);
         for volume in volumes {
             self.time.get_or_insert(header.time);

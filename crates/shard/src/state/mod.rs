@@ -61,6 +61,8 @@ pub(crate) struct Generation {
     pub shard_count: u32,
 }
 
+pub(crate) type DeletedNames = RecentIds<Digest, MAX_TOMBSTONE_COUNT>;
+
 /// The state that belongs to no volume.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ShardHeader {
@@ -82,7 +84,7 @@ pub(crate) struct ShardHeader {
     adopted_ids: BTreeSet<VolumeId>,
     /// The digests of the names of deleted volumes that had a commit. An import to one is a restore.
     #[serde(with = "lazypage_core::version2::added_field")]
-    deleted_names: RecentIds<Digest, MAX_TOMBSTONE_COUNT>,
+    deleted_names: DeletedNames,
 }
 
 impl ShardHeader {
@@ -97,6 +99,11 @@ impl ShardHeader {
         let reported =
             self.rebuild_report.iter().flat_map(|it| it.volumes.iter().chain(&it.deleted_volumes));
         self.adopted_ids.iter().copied().chain(reported.map(|volume| volume.id))
+    }
+
+    /// Iterates over the digests of the deleted names, oldest first.
+    pub fn iter_deleted_names(&self) -> impl Iterator<Item = Digest> {
+        self.deleted_names.iter_ids().copied()
     }
 
     /// Iterates over the volumes that were recently purged.
@@ -332,6 +339,9 @@ impl ShardState {
             Operation::AdoptPurgeWatermark(watermark) => {
                 self.header.purge_watermark = self.header.purge_watermark.max(Some(watermark));
                 self.change_counts.storage += 1;
+            }
+            Operation::AdoptDeletedNames(names) => {
+                self.header.deleted_names.insert_older_ids(names)
             }
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation, report } => {

@@ -54,6 +54,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         entry,
         rowid_changes: Default::default(),
         catalog_changes: None,
+        is_undated: false,
         user_version: None,
     };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))

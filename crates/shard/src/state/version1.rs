@@ -154,6 +154,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 entry: write.entry.into(),
                 rowid_changes: Default::default(),
                 catalog_changes: None,
+                is_undated: false,
                 user_version: None,
             })),
             TakeLease { lease_id, device, duration_ms, released } => {

@@ -70,6 +70,9 @@ pub(crate) struct Volume {
     pub restored_at_ms: Option<u64>,
     #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub key_catalog: KeyCatalog,
+    /// See [`VolumeInfo::first_undated_lsn`].
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub first_undated_lsn: Option<Lsn>,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -124,6 +127,7 @@ impl Volume {
             leader: String::new(),
             stored_bytes: self.get_stored_bytes() + self.tail.get_byte_count(),
             minimum_user_version: self.head.minimum_user_version,
+            first_undated_lsn: self.first_undated_lsn,
         }
     }
 
@@ -370,6 +374,9 @@ impl Volume {
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
             self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
+            if write.is_undated {
+                self.first_undated_lsn.get_or_insert(commit.id.lsn);
+            }
             match &write.catalog_changes {
                 Some(changes) => self.key_catalog.apply_commit(commit.id.lsn, changes),
                 None => self.key_catalog.apply_unlisted_commit(commit.id.lsn),

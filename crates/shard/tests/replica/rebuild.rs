@@ -173,3 +173,23 @@ async fn a_rebuilt_shard_that_had_no_checkpoint_lists_its_volumes_in_a_storage_o
     cluster.store.set_faults(1.0, std::time::Duration::ZERO);
     cluster.wait_for_leader().await.check_rebuild_complete().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_to_a_name_that_was_purged_before_a_rebuild_is_a_restore() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 1, [0]).await;
+    shard.purge_volume(model.id).await.unwrap();
+    for _ in 0..2 {
+        sleep_seconds(30).await;
+        cluster = cluster.replace_cluster(ShardConfig::default()).await;
+        cluster.rebuild_shard(Default::default()).await.unwrap();
+    }
+    let shard = cluster.wait_for_leader().await;
+    for (number, name, expected) in [(2, "volume-1", true), (3, "unused", false)] {
+        let id = VolumeModel::new(number).id;
+        shard.create_volume(name, id, get_page_size(), true).await.unwrap();
+        assert_eq!(shard.get_restore_time_ms(id).unwrap().is_some(), expected, "{name}");
+    }
+}

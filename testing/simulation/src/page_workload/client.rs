@@ -140,6 +140,7 @@ impl Client {
                 record,
                 change,
                 catalog_changes: Vec::new(),
+                is_undated: false,
             };
             pending_writes.push((id, shard.propose_write(proposal)?));
             base = id;

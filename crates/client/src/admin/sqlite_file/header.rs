@@ -3,12 +3,12 @@
 use super::{SourceError, is_valid_page_size, read_u32};
 
 pub(super) const HEADER_BYTES: usize = 100;
-const MAGIC: &[u8; 16] = b"SQLite format 3\0";
+pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const WRITE_VERSION_OFFSET: usize = 18;
 const READ_VERSION_OFFSET: usize = 19;
-const CHANGE_COUNTER_OFFSET: usize = 24;
+pub const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
-const VERSION_VALID_FOR_OFFSET: usize = 92;
+pub const VERSION_VALID_FOR_OFFSET: usize = 92;
 
 /// Leading bytes of files that are commonly mistaken for a database, and the advice for each.
 const OTHER_FORMATS: &[(&[u8], &str)] = &[

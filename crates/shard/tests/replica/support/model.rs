@@ -170,6 +170,7 @@ impl VolumeModel {
             record,
             change,
             catalog_changes: Vec::new(),
+            is_undated: false,
         }
     }
 

@@ -204,6 +204,7 @@ impl VolumeWriter {
             record,
             change: Some(change),
             catalog_changes: Vec::new(),
+            is_undated: false,
         })?)
     }
 }
