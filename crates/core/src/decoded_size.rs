@@ -74,6 +74,11 @@ pub(crate) fn add_page_set_blocks(block_count: u64) -> Result<()> {
     add_size(0, block_count).check_limits()
 }
 
+/// Counts the memory of another collection than a list towards the limit of its message.
+pub(crate) fn add_collection_bytes(byte_count: usize) -> Result<()> {
+    add_size(byte_count, 0).check_limits()
+}
+
 /// Returns the size of `value` for the purpose of limits: its encoded size, or its lists' memory
 /// divided by [`MAX_LIST_EXPANSION`] if that is more. It is `usize::MAX` if encoding fails.
 pub fn count_message_bytes(value: &impl Serialize) -> usize {

@@ -15,7 +15,10 @@ use lazypage_core::{
 };
 use parking_lot::Mutex;
 
-use super::{Sequencer, row_lookup::RowView};
+use super::{
+    Sequencer,
+    row_lookup::{KeyLookup, RowView},
+};
 use crate::sandbox::ScriptResult;
 
 /// The ranges of replaced rows that a conflict names.
@@ -55,7 +58,7 @@ pub struct UncheckedRun {
 }
 
 impl UncheckedRun {
-    pub fn is_conflict(&self) -> bool {
+    fn is_conflict(&self) -> bool {
         self.result.as_ref().is_err_and(|error| error.conflict.is_some())
     }
 }
@@ -115,13 +118,13 @@ fn add_rowids<'a>(target: &mut TableRowids, tables: impl IntoIterator<Item = &'a
 
 /// Returns the fates of `rowids`, without the tables whose rows are all kept.
 async fn find_all_fates(
-    sequencer: &Sequencer,
+    keys: &KeyLookup<'_>,
     view: &RowView,
     rowids: &TableRowids,
 ) -> Result<BTreeMap<String, FateMap>> {
     let mut tables = BTreeMap::new();
     for (table, rowids) in rowids {
-        let fates = view.find_fates(sequencer, table, rowids).await?;
+        let fates = view.find_fates(keys, table, rowids).await?;
         if !fates.is_empty() {
             tables.insert(table.clone(), fates);
         }
@@ -159,12 +162,13 @@ pub async fn find_token_conflict(
     sequencer: &Sequencer,
     bases: Vec<(u32, &RowBasis)>,
 ) -> Result<Option<Conflict>> {
+    let keys = &KeyLookup::new(sequencer);
     for (statement_index, basis) in bases {
         let view = create_view(basis, &WriteView::default(), Vec::new());
         if view.find_uniform_fate(sequencer).is_some() {
             continue;
         }
-        let mut tables = find_all_fates(sequencer, &view, &basis.rowids).await?;
+        let mut tables = find_all_fates(keys, &view, &basis.rowids).await?;
         tables
             .retain(|_, fates| fates.iter().any(|(_, fate)| matches!(fate, RowFate::Replaced(_))));
         if let Some(table) = tables.keys().next().cloned() {
@@ -206,6 +210,11 @@ impl RowCheck {
         !run.requested_rowids.is_empty() || run.is_conflict() || !self.list_token_bases().is_empty()
     }
 
+    /// Returns whether [`Self::check_run`] may search whole tables, to name the rows of a conflict.
+    pub fn searches_tables(&self, sequencer: &Sequencer, run: &UncheckedRun) -> bool {
+        run.is_conflict() && self.view.find_uniform_fate(sequencer).is_none()
+    }
+
     /// Checks the assumptions of `run`, which is the latest one, and the rows of the read token. It
     /// completes a conflict, and replaces the result by one if the token names a replaced row.
     ///
@@ -215,9 +224,10 @@ impl RowCheck {
         sequencer: &Sequencer,
         run: &mut UncheckedRun,
     ) -> Result<Verdict> {
+        let keys = &KeyLookup::new(sequencer);
         let mut requested = self.known.lock().0.clone();
         add_rowids(&mut requested, [&run.requested_rowids]);
-        let fates = find_all_fates(sequencer, &self.view, &requested).await?;
+        let fates = find_all_fates(keys, &self.view, &requested).await?;
         if remove_lsns(&fates) != remove_lsns(&self.known.lock().1) {
             metrics::counter!("lazypage_key_reruns_total").increment(1);
             *self.known.lock() = (requested, fates);
@@ -239,8 +249,8 @@ impl RowCheck {
             },
         };
         name_replaced_rows(&mut conflict.replaced_rows, &fates);
-        let other_rowids = self.list_other_rowids(sequencer, &requested).await?;
-        let other_fates = find_all_fates(sequencer, &self.view, &other_rowids).await?;
+        let other_rowids = self.list_other_rowids(keys, &requested).await?;
+        let other_fates = find_all_fates(keys, &self.view, &other_rowids).await?;
         name_replaced_rows(&mut conflict.replaced_rows, &other_fates);
         conflict.checked_lsn = Some(run.lsn);
         match &mut run.result {
@@ -253,7 +263,7 @@ impl RowCheck {
     /// Returns rowids beyond `requested` that the statements after a conflict may rely on.
     async fn list_other_rowids(
         &self,
-        sequencer: &Sequencer,
+        keys: &KeyLookup<'_>,
         requested: &TableRowids,
     ) -> Result<TableRowids> {
         let mut tables = TableRowids::new();
@@ -266,8 +276,7 @@ impl RowCheck {
         }
         for (index, (table, rowids)) in tables.iter_mut().enumerate() {
             if index < MAX_SEARCHED_TABLE_COUNT {
-                let deleted =
-                    self.view.list_deleted_rowids(sequencer, table, MAX_NAMED_RANGE_COUNT);
+                let deleted = self.view.list_deleted_rowids(keys, table, MAX_NAMED_RANGE_COUNT);
                 rowids.extend(deleted.await?.iter_ranges());
             }
             let ranges = requested.get(table).into_iter().flat_map(|rowids| rowids.iter_ranges());

@@ -1,9 +1,12 @@
 //! Finds the fates of a view's rows at a sequencer's head.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Outcome, Result, TransactionId,
+    ErrorKind, Lsn, Outcome, OutcomeRecord, Result, TransactionId, count_memory_bytes,
     script::{
         FateMap, KeyCoverage, KeyEntry, KeyList, KeyPrecision, KeyQuery, KeySource, RowFate,
         RowOrigin, RowSource, RowidSet, TableLineage,
@@ -13,19 +16,41 @@ use lazypage_core::{
 
 use super::Sequencer;
 
-impl KeySource for Sequencer {
+/// A lookup yields its thread after this many units of work, each below a microsecond. In a volume's
+/// turn, that moves the lookup off the serial path.
+const WORK_PER_YIELD: usize = 20_000;
+
+/// The key lists of a volume up to its sequencer's head, pending ones included.
+pub struct KeyLookup<'a> {
+    sequencer: &'a Sequencer,
+    work_since_yield: AtomicUsize,
+}
+
+impl KeySource for KeyLookup<'_> {
     async fn find_entries(&self, query: KeyQuery<'_>) -> Result<Vec<KeyEntry>> {
         metrics::counter!("lazypage_key_lookups_total").increment(1);
-        let mut entries = self.machine.lock().get_keys().find_entries(query);
-        let volume_id = self.get_head().snapshot.volume_id;
-        entries.extend(self.shard.find_key_entries(volume_id, query).await?);
+        let mut entries = self.sequencer.machine.lock().get_keys().find_entries(query);
+        let volume_id = self.sequencer.get_head().snapshot.volume_id;
+        entries.extend(self.sequencer.shard.find_key_entries(volume_id, query).await?);
+        self.record_work(query.rowids.count_ranges() + entries.len()).await;
         Ok(entries)
     }
 }
 
-impl Sequencer {
+impl<'a> KeyLookup<'a> {
+    pub fn new(sequencer: &'a Sequencer) -> Self {
+        Self { sequencer, work_since_yield: AtomicUsize::new(0) }
+    }
+
+    async fn record_work(&self, unit_count: usize) {
+        if self.work_since_yield.fetch_add(unit_count, Relaxed) + unit_count >= WORK_PER_YIELD {
+            self.work_since_yield.store(0, Relaxed);
+            tokio::task::yield_now().await;
+        }
+    }
+
     fn trace_lineage(&self, table: &str, view_lsn: Lsn) -> TableLineage {
-        self.machine.lock().get_keys().trace_lineage(table, view_lsn)
+        self.sequencer.machine.lock().get_keys().trace_lineage(table, view_lsn)
     }
 
     /// Returns the commit of the write `id`. One at or before `view_lsn` may be missed.
@@ -34,17 +59,23 @@ impl Sequencer {
         id: TransactionId,
         view_lsn: Lsn,
     ) -> Result<Option<(Lsn, KeyList)>> {
-        if let Some((lsn, list)) = self.machine.lock().find_pending_commit(id) {
-            return Ok(Some((lsn, list.clone())));
+        let copy_commit = |(lsn, list): (Lsn, &KeyList)| (lsn, list.clone());
+        let mut commit = self.sequencer.machine.lock().find_pending_commit(id).map(copy_commit);
+        if commit.is_none() {
+            let reference = WriteRef { id, created_lsn: Some(view_lsn), is_supplied: false };
+            let volume_id = self.sequencer.get_head().snapshot.volume_id;
+            let record = match self.sequencer.shard.find_outcome(volume_id, reference).await {
+                Err(error) if error.kind == ErrorKind::OutcomeUnknown => None,
+                lookup => lookup?.record,
+            };
+            if let Some(OutcomeRecord { outcome: Outcome::Committed { .. }, lsn, keys, .. }) =
+                record
+            {
+                commit = Some((lsn, keys.decode_list()?));
+            }
         }
-        let reference = WriteRef { id, created_lsn: Some(view_lsn), is_supplied: false };
-        let volume_id = self.get_head().snapshot.volume_id;
-        let record = match self.shard.find_outcome(volume_id, reference).await {
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => None,
-            lookup => lookup?.record,
-        };
-        let commit = record.filter(|record| matches!(record.outcome, Outcome::Committed { .. }));
-        commit.map(|record| Ok((record.lsn, record.keys.decode_list()?))).transpose()
+        self.record_work(1 + count_memory_bytes(&commit) / 256).await;
+        Ok(commit)
     }
 }
 
@@ -72,33 +103,33 @@ impl RowView {
     /// `max_range_count` ranges.
     pub async fn list_deleted_rowids(
         &self,
-        sequencer: &Sequencer,
+        keys: &KeyLookup<'_>,
         table: &str,
         max_range_count: usize,
     ) -> Result<RowidSet> {
         let Some(lsn) = self.lsn else { return Ok(RowidSet::default()) };
-        sequencer.trace_lineage(table, lsn).list_deleted_rowids(sequencer, max_range_count).await
+        keys.trace_lineage(table, lsn).list_deleted_rowids(keys, max_range_count).await
     }
 
     /// Returns the fates of `rowids` of `table`.
     pub async fn find_fates(
         &self,
-        sequencer: &Sequencer,
+        keys: &KeyLookup<'_>,
         table: &str,
         rowids: &RowidSet,
     ) -> Result<FateMap> {
         let Some(view_lsn) = self.lsn else {
             return Ok(rowids.iter_ranges().map(|range| (range, RowFate::Rewritten)).collect());
         };
-        let lineage = sequencer.trace_lineage(table, view_lsn);
-        let mut fates = lineage.find_fates(sequencer, rowids).await?;
+        let lineage = keys.trace_lineage(table, view_lsn);
+        let mut fates = lineage.find_fates(keys, rowids).await?;
         let mut changed = RowidSet::from_iter(fates.iter().map(|(range, _)| range.clone()));
         if changed.is_empty() {
             return Ok(fates);
         }
         let mut later_views = Vec::new();
         for origin in &self.origins {
-            let rows = self.resolve_origin(sequencer, origin, (table, &lineage), &changed).await?;
+            let rows = self.resolve_origin(keys, origin, (table, &lineage), &changed).await?;
             later_views.extend(rows.filter(|(lsn, _)| *lsn > view_lsn));
         }
         // The newest origin of a row decides.
@@ -112,7 +143,7 @@ impl RowView {
                 changed.remove_range(range.clone());
                 fates.remove(range);
             }
-            fates.extend(sequencer.trace_lineage(table, lsn).find_fates(sequencer, &rowids).await?);
+            fates.extend(keys.trace_lineage(table, lsn).find_fates(keys, &rowids).await?);
         }
         let weaken_fate = |(range, fate)| match fate {
             RowFate::Replaced(lsn) if lsn <= self.uncertain_lsn => {
@@ -126,7 +157,7 @@ impl RowView {
     /// Returns the LSN of `origin`, and those of `candidates` that the view has from there.
     async fn resolve_origin(
         &self,
-        sequencer: &Sequencer,
+        keys: &KeyLookup<'_>,
         origin: &RowOrigin,
         (table, lineage): (&str, &TableLineage),
         candidates: &RowidSet,
@@ -143,7 +174,7 @@ impl RowView {
             RowSource::Snapshot(lsn) => return Ok(Some((lsn, candidates.clone()))),
             RowSource::Write(id) => id,
         };
-        let Some((lsn, list)) = sequencer.find_commit(id, self.lsn.unwrap_or(0)).await? else {
+        let Some((lsn, list)) = keys.find_commit(id, self.lsn.unwrap_or(0)).await? else {
             return Ok(None);
         };
         if is_stated && list.coverage != KeyCoverage::Complete {

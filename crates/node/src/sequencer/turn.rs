@@ -179,7 +179,7 @@ impl Turn {
         let mut unchecked =
             UncheckedRun { result, requested_rowids, lsn: self.head.snapshot.id.lsn };
         if run.row_check.needs_check(&unchecked) {
-            let verdict = match unchecked.is_conflict() {
+            let verdict = match run.row_check.searches_tables(self.get_sequencer(), &unchecked) {
                 true => None,
                 false => {
                     run.row_check.check_run(self.get_sequencer(), &mut unchecked).now_or_never()

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::decoded_size::counted_list;
+use crate::decoded_size::{add_collection_bytes, counted_list};
+
+/// The memory of one tree node of a set.
+const NODE_BYTES: usize = 288;
 
 /// Rowids by table name.
 pub type TableRowids = BTreeMap<String, RowidSet>;
@@ -57,6 +60,11 @@ impl RowidSet {
     /// Returns the number of maximal ranges.
     pub fn count_ranges(&self) -> usize {
         self.0.len()
+    }
+
+    /// Returns an estimate of the memory that a list of the ranges would not take.
+    fn count_node_bytes(&self) -> usize {
+        self.count_ranges().div_ceil(8) * NODE_BYTES
     }
 
     /// Iterates over the maximal ranges, ascending.
@@ -123,6 +131,8 @@ impl FromIterator<i64> for RowidSet {
 /// Each range is two differences: from the previous range's end to its start, and from there to its end.
 impl Serialize for RowidSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // Only a decoder enforces the limit.
+        _ = add_collection_bytes(self.count_node_bytes());
         let mut previous_end = 0;
         let encode_range = |range: RangeInclusive<i64>| {
             let (start, end) = range.into_inner();
@@ -141,6 +151,10 @@ impl<'de> Deserialize<'de> for RowidSet {
             Some(start..=end)
         };
         let ranges = counted_list::deserialize(deserializer)?.into_iter().map(decode_range);
-        ranges.collect::<Option<_>>().ok_or_else(|| de::Error::custom("a rowid exceeds 64 bits"))
+        let set: Self = ranges
+            .collect::<Option<_>>()
+            .ok_or_else(|| de::Error::custom("a rowid exceeds 64 bits"))?;
+        add_collection_bytes(set.count_node_bytes()).map_err(de::Error::custom)?;
+        Ok(set)
     }
 }
