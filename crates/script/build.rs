@@ -14,6 +14,9 @@ use std::{env, fs};
 
 const SYMBOL_PREFIX: &str = "lazypage_";
 const PATCH_DIRECTORY: &str = "sqlite-patches";
+/// If set, SQLite's assertions check the patches. They slow every statement down, so only
+/// `.ci/checks/sqlite-assertions` sets it (`journal/sqlite-assertions.md`).
+const DEBUG_VARIABLE: &str = "LAZYPAGE_SQLITE_DEBUG";
 
 /// Options that affect query plans or results match those of `sqlite-wasm-rs`, so that a browser
 /// and a node execute a script identically.
@@ -64,6 +67,10 @@ fn main() {
     }
     if env::var("CARGO_CFG_UNIX").is_ok() {
         build.flag("-DHAVE_LOCALTIME_R").flag("-DHAVE_USLEEP");
+    }
+    println!("cargo:rerun-if-env-changed={DEBUG_VARIABLE}");
+    if env::var_os(DEBUG_VARIABLE).is_some() {
+        build.flag("-DSQLITE_DEBUG").opt_level_str("g");
     }
     build.compile("lazypage_sqlite3");
 }

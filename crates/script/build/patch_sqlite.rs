@@ -11,6 +11,9 @@
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+/// The patches use private fields of this version. A hunk that still matches another one proves nothing.
+const SQLITE_VERSION: &str = "3.55.0";
+
 fn read_text(path: &Path) -> String {
     let text = fs::read_to_string(path);
     text.unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()))
@@ -24,6 +27,13 @@ pub fn patch_amalgamation(
     is_native: bool,
 ) -> String {
     let mut source = read_text(&source_directory.join("sqlite3.c"));
+    let version = source.lines().find_map(|line| line.strip_prefix("#define SQLITE_VERSION "));
+    assert_eq!(
+        version.map(|text| text.trim().trim_matches('"')),
+        Some(SQLITE_VERSION),
+        "the patches do not support the SQLite version in {}",
+        source_directory.display()
+    );
     let entries = fs::read_dir(patch_directory).expect("patch_directory must be readable");
     let mut paths: Vec<_> = entries.map(|entry| entry.expect("a directory entry").path()).collect();
     paths.sort();

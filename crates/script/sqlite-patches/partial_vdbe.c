@@ -34,6 +34,22 @@ static void lazypage_report_skipped_tree(sqlite3 *db, Pgno iRoot){
   }
 }
 
+/* Drops what a virtual table has buffered or cached. xRollback ends the table's transaction, so the
+** table then joins the connection's transaction again, as in sqlite3VtabBegin(). */
+static int lazypage_restart_virtual_transaction(sqlite3 *db, VTable *pInstance){
+  sqlite3_vtab *pVtab = pInstance->pVtab;
+  const sqlite3_module *pModule = pVtab->pModule;
+  int rc, savepointCount = db->nStatement + db->nSavepoint;
+  if( pModule->xBegin==0 || pModule->xRollback==0 ) return SQLITE_OK;
+  rc = sqlite3VtabInSync(db) ? SQLITE_OK : sqlite3VtabBegin(db, pInstance);
+  if( rc==SQLITE_OK ) rc = pModule->xRollback(pVtab);
+  if( rc==SQLITE_OK ) rc = pModule->xBegin(pVtab);
+  if( rc==SQLITE_OK && savepointCount>0 && pModule->iVersion>=2 && pModule->xSavepoint ){
+    rc = pModule->xSavepoint(pVtab, savepointCount-1);
+  }
+  return rc;
+}
+
 /* Makes the shadow tables of `pVtab` unknown, and drops what it has buffered. */
 static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
   BtShared *pBt = lazypage_get_main_tree(db);
@@ -48,7 +64,7 @@ static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
   }
   if( pOwner==0 ) return SQLITE_IOERR_READ;
   lazypage_report_skipped_table(db, pOwner->zName);
-  if( pVtab->pModule->xRollback ) pVtab->pModule->xRollback(pVtab);
+  rc = lazypage_restart_virtual_transaction(db, sqlite3GetVTable(db, pOwner));
   for(pElement=sqliteHashFirst(pTables); pElement && !rc; pElement=sqliteHashNext(pElement)){
     Table *pTable = sqliteHashData(pElement);
     Index *pIndex;

@@ -305,3 +305,60 @@ fn forgotten_write_includes_the_cascades_that_its_pragma_enables() {
         assert_eq!(device.run_sql(query).is_ok(), is_readable, "{pragma}");
     }
 }
+
+/// `.ci/checks/sqlite-assertions` sets the variable. Every other build must lack the slow assertions.
+#[test]
+fn sqlite_has_assertions_only_on_request() {
+    let is_expected = std::env::var_os("LAZYPAGE_EXPECTS_SQLITE_DEBUG").is_some();
+    let rows = Database::create("NONE").run_sql("SELECT sqlite_compileoption_used('DEBUG')");
+    assert_eq!(rows, Ok(vec![vec![Value::Integer(is_expected.into())]]));
+}
+
+/// With `SQLITE_DEBUG`, each module asserts the order of its transaction methods.
+#[test]
+fn skipped_virtual_table_stays_in_its_transaction_and_savepoints() {
+    let mut template = Database::create("NONE");
+    let setup_sql = "CREATE VIRTUAL TABLE legacy USING fts4(text);
+        INSERT INTO legacy (rowid, text) SELECT job_id, text FROM note";
+    template.run_sql(setup_sql).unwrap();
+    let queries = [
+        "SELECT rowid FROM search('word5')",
+        "SELECT rowid FROM legacy WHERE text MATCH 'word5'",
+        "SELECT id FROM area WHERE low = 5 ORDER BY id",
+    ];
+    let mut skip_count = 0;
+    for seed in 0..150 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut complete = template.fork_database();
+        let cached_share = *[0.5, 0.8, 0.95].choose(random).unwrap();
+        let mut device = complete.create_device(&queries, || random.random_bool(cached_share));
+        let (mut sql, mut savepoint_count) = (String::new(), 0);
+        for id in 10_000..10_012 {
+            let choice = random.random_range(0..if savepoint_count > 0 { 8 } else { 6 });
+            savepoint_count += i32::from(choice == 5) - i32::from(choice == 6);
+            let documents = format!("(rowid, text) VALUES ({id}, 'word5'), ({id}0, 'word6')");
+            sql += &match choice {
+                0 | 1 => format!("INSERT INTO search {documents};"),
+                2 => format!("INSERT INTO legacy {documents};"),
+                3 => format!("INSERT INTO area VALUES ({id}, 5, 6);"),
+                4 => format!("INSERT INTO note VALUES ('new{id}', NULL, 'word5');"),
+                5 => "SAVEPOINT step;".to_owned(),
+                6 => "RELEASE step;".to_owned(),
+                _ => "ROLLBACK TO step;".to_owned(),
+            };
+        }
+        complete.run_sql(&sql).unwrap();
+        if let Err(error) = device.run_sql(&sql) {
+            assert_eq!(error.kind, ErrorKind::NotResident, "seed {seed}: {sql}: {error}");
+            continue;
+        }
+        skip_count += u32::from(device.0.get_partial_state().omission == Omission::Writes);
+        for query in queries {
+            let actual = device.run_sql(query).map_err(|error| error.kind);
+            if actual != Err(ErrorKind::NotResident) {
+                assert_eq!(actual, Ok(complete.run_sql(query).unwrap()), "seed {seed}: {sql}");
+            }
+        }
+    }
+    assert!(skip_count > 50, "only {skip_count} scripts skipped a virtual table");
+}
