@@ -38,6 +38,73 @@ void lazypage_sqlite3_visit_names(sqlite3_stmt *statement, lazypage_name_visitor
   }
 }
 
+typedef struct {
+  void (*visit)(void *context, const char *table, const char *column);
+  void *context;
+  const Table *table;
+} LazypageColumnVisitor;
+
+static void lazypage_visit_column(const LazypageColumnVisitor *visitor, int column) {
+  if (column < 0) return;
+  visitor->visit(visitor->context, visitor->table->zName, visitor->table->aCol[column].zCnName);
+}
+
+static int lazypage_visit_expression_column(Walker *walker, Expr *expression) {
+  if (expression->op == TK_COLUMN) lazypage_visit_column((void *)walker->u.aiCol, expression->iColumn);
+  return WRC_Continue;
+}
+
+/* Returns the index of the main database whose b-tree is at `root_page`, or NULL. */
+static Index *lazypage_find_index(sqlite3 *db, Pgno root_page) {
+  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
+  for (; element; element = sqliteHashNext(element)) {
+    Index *index = sqliteHashData(element);
+    if (index->tnum == root_page) return index;
+  }
+  return 0;
+}
+
+/* Returns whether one of the `count` instructions at `op` starts a scan of `cursor`. */
+static int lazypage_is_cursor_scanned(const Op *op, int count, int cursor) {
+  for (; count > 0; op++, count--) {
+    switch (op->opcode) {
+      case OP_Rewind: case OP_Last: case OP_SeekLT: case OP_SeekLE: case OP_SeekGE: case OP_SeekGT:
+        if (op->p1 == cursor) return 1;
+    }
+  }
+  return 0;
+}
+
+static void lazypage_visit_op_indexes(sqlite3 *db, const Op *ops, int count, LazypageColumnVisitor *visitor) {
+  Walker walker = {.xExprCallback = lazypage_visit_expression_column, .u.aiCol = (void *)visitor};
+  const Op *op;
+  for (op = ops; op < ops + count; op++) {
+    int i, is_open = op->opcode == OP_OpenRead || op->opcode == OP_OpenWrite || op->opcode == OP_ReopenIdx;
+    Index *index = is_open && op->p3 == 0 ? lazypage_find_index(db, (Pgno)op->p2) : 0;
+    if (index == 0 || !lazypage_is_cursor_scanned(ops, count, op->p1)) continue;
+    visitor->table = index->pTable;
+    for (i = 0; i < index->nKeyCol; i++) lazypage_visit_column(visitor, index->aiColumn[i]);
+    sqlite3WalkExprList(&walker, index->aColExpr);
+  }
+}
+
+/*
+** Visits the columns of each index that a statement or its triggers scan. They decide the order of
+** the rows, and the authorizer reports only those that the SQL names.
+*/
+void lazypage_sqlite3_visit_ordering_columns(sqlite3_stmt *statement,
+                                             void (*visit)(void *, const char *, const char *),
+                                             void *context) {
+  Vdbe *vdbe = (Vdbe *)statement;
+  LazypageColumnVisitor visitor = {visit, context, 0};
+  SubProgram *program;
+  if (vdbe == 0) return;
+  lazypage_visit_op_indexes(vdbe->db, vdbe->aOp, vdbe->nOp, &visitor);
+  for (program = vdbe->pProgram; program; program = program->pNext) {
+    lazypage_visit_op_indexes(vdbe->db, program->aOp, program->nOp, &visitor);
+  }
+}
+
 /* Returns whether the error of the statement, which is not yet reset, kept its earlier changes. */
 int lazypage_sqlite3_keeps_failed_changes(sqlite3_stmt *statement) {
   return ((Vdbe *)statement)->errorAction == OE_Fail;

@@ -28,6 +28,11 @@ unsafe extern "C" {
         visit: unsafe extern "C" fn(*mut c_void, *const c_char, c_int),
         context: *mut c_void,
     );
+    fn lazypage_sqlite3_visit_ordering_columns(
+        statement: *mut ffi::sqlite3_stmt,
+        visit: unsafe extern "C" fn(*mut c_void, *const c_char, *const c_char),
+        context: *mut c_void,
+    );
 }
 
 /// One compiled statement. SQLite keeps its connection allocated until it is dropped.
@@ -115,6 +120,25 @@ impl CompiledStatement {
         // SAFETY: the statement is null or valid.
         unsafe { lazypage_sqlite3_visit_names(self.raw, add_name, (&raw mut names).cast()) };
         names
+    }
+
+    /// Returns the table and the name of each column of an index that its plan scans.
+    pub fn list_ordering_columns(&self) -> Vec<(String, String)> {
+        unsafe extern "C" fn add_column(
+            columns: *mut c_void,
+            table: *const c_char,
+            column: *const c_char,
+        ) {
+            // SAFETY: both names are NUL-terminated.
+            let read_name = |name| unsafe { read_c_string(name) }.unwrap_or_default().into_owned();
+            // SAFETY: `columns` is the vector below.
+            unsafe { &mut *columns.cast::<Vec<_>>() }.push((read_name(table), read_name(column)));
+        }
+        let mut columns = Vec::<(String, String)>::new();
+        let context = (&raw mut columns).cast();
+        // SAFETY: the statement is null or valid.
+        unsafe { lazypage_sqlite3_visit_ordering_columns(self.raw, add_column, context) };
+        columns
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -120,7 +120,8 @@ fn collect_accesses<'a>(
                 && !table.contains(['"', '\'', '`'])
                 && !tokenize(sql).any(|token| unquote_token(token.text).eq_ignore_ascii_case(table))
         };
-        for (table, column) in &accesses.read_columns {
+        let ordering_columns = prepared.compiled.list_ordering_columns();
+        for (table, column) in accesses.read_columns.iter().chain(&ordering_columns) {
             // Its own statements read its content table, and are compiled only when it runs.
             let full_text = schema.full_text_tables.get(table);
             let has_external_content = full_text.is_some_and(|it| it.argument_table.is_some());
