@@ -50,8 +50,6 @@ pub(crate) struct Progress {
     pub resident_page_count: u32,
     /// Some key ranges are unknown, or some pages are leaked.
     pub is_partial: bool,
-    /// A trigger may have been skipped. A stored view has only `is_partial` for this.
-    pub has_skipped_writes: bool,
     /// A missing entry may have changed any page.
     pub is_unreadable: bool,
     /// The view is wrong if some entry commits with another effect than it had here.

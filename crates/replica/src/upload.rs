@@ -226,7 +226,12 @@ impl ReplicaState {
         let describe = |entry: &OutboxEntry| {
             Some((entry.is_queued().then_some(entry.reference), self.load_script(entry).ok()??))
         };
-        is_short.then(|| earlier.into_iter().map(describe).collect())?
+        // The server's replay would give placeholders to rows that the view shows with their numbers.
+        let has_numbers = earlier.iter().any(|entry| {
+            entry.pages.is_none()
+                && entry.rows.as_ref().is_some_and(|rows| !rows.sequential_rowids.is_empty())
+        });
+        (is_short && !has_numbers).then(|| earlier.into_iter().map(describe).collect())?
     }
 
     /// Returns the snapshot that is the replica's with exactly the writes of `batch.record_prelude`

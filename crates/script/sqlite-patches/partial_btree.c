@@ -35,7 +35,7 @@ static void lazypage_load_mode(BtShared *pBt){
   int mode = 0;
   lazypage_control_file(pBt, LAZYPAGE_FCNTL_GET_MODE, &mode);
   pBt->partialMode = (u8)mode;
-  pBt->hasSkippedForeignKey = 0;
+  pBt->hasSkippedForeignKey = pBt->lacksCounters = 0;
   pBt->searchPageBudget = LAZYPAGE_MAX_SEARCHED_PAGE_COUNT;
 }
 
@@ -212,6 +212,16 @@ static int lazypage_forget_tree(BtShared *pBt, Pgno iRoot, int isTable){
   return rc;
 }
 
+static Pgno lazypage_get_counter_root(BtShared *pBt){
+  const Table *pTable = ((Schema*)pBt->pSchema)->pSeqTab;
+  return pTable ? pTable->tnum : 0;
+}
+
+/* Makes sqlite_sequence unknown. */
+static int lazypage_forget_counters(BtShared *pBt){
+  return lazypage_forget_tree(pBt, lazypage_get_counter_root(pBt), 1);
+}
+
 /* Makes the cursor's page, with everything below it, unknown. */
 static int lazypage_forget_page(BtCursor *pCur){
   if( pCur->iPage>0 ) return lazypage_replace_page(pCur, pCur->iPage, LAZYPAGE_UNKNOWN_PAGE);
@@ -293,6 +303,7 @@ static int lazypage_graft_entry(BtCursor *pCur, int rc, const BtreePayload *pEnt
   u8 aCells[2][13];
   int isMissing, index, size, seekRc;
   if( (flags & (OPFLAG_PREFORMAT|OPFLAG_SAVEPOSITION)) || !lazypage_is_miss(pBt, rc) ) return rc;
+  if( pCur->pgnoRoot==lazypage_get_counter_root(pBt) ) return rc;
   seekRc = lazypage_seek_missing_key(pCur, 0, &entry, &isMissing);
   if( seekRc || !isMissing ) return seekRc ? seekRc : rc;
   index = pCur->aiIdx[pCur->iPage];

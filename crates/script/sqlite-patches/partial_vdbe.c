@@ -125,6 +125,7 @@ static int lazypage_forget_program(sqlite3 *db, const Op *aOp, int nOp, Lazypage
         }
         break;
       }
+      case OP_MemMax: rc = lazypage_forget_counters(pBt); break;
       case OP_FkCounter: pBt->hasSkippedForeignKey = 1; break;
       /* These change the schema or the header, which every statement reads. */
       case OP_Clear: case OP_Destroy: case OP_SetCookie: case OP_ParseSchema: case OP_Vacuum: {
@@ -231,7 +232,12 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   }
   for(index=address; index>=0; index--){
     const Op *pMarker = &p->aOp[index];
-    if( pMarker->opcode==OP_Noop && pMarker->p3==LAZYPAGE_CHILD_SCAN && pMarker->p2>address ){
+    if( pMarker->opcode!=OP_Noop || pMarker->p2<=address ) continue;
+    if( pMarker->p3==LAZYPAGE_COUNTER_ACCESS ){
+      pBt->lacksCounters = 1;
+      return lazypage_forget_counters(pBt) ? -1 : pMarker->p2;
+    }
+    if( pMarker->p3==LAZYPAGE_CHILD_SCAN ){
       pBt->hasSkippedForeignKey = 1;
       lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_CHECKS);
       return pMarker->p2;

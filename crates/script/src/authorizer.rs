@@ -50,6 +50,11 @@ const FILE_PRAGMAS: &[&str] = &[
 /// Pragmas that SQLite ignores or refuses to set inside a transaction.
 const AUTOCOMMIT_PRAGMAS: &[&str] = &["auto_vacuum", "journal_mode"];
 
+/// Pragmas that examine the pages themselves, which differ after a partial write.
+const PAGE_PRAGMAS: &[&str] = &["auto_vacuum", "integrity_check", "quick_check"];
+/// The action that `partial.patch` reports for each scan of a `dbstat` table.
+const SCAN_PAGES_ACTION: c_int = 0x4C5A;
+
 /// The arguments of SQLite's authorizer callback.
 pub struct Action<'a> {
     pub code: c_int,
@@ -104,6 +109,8 @@ pub struct Authorizer {
     pub is_sandboxed: bool,
     /// Whether a server must be able to run the current transaction.
     pub requires_portability: bool,
+    /// Whether the current transaction reads the result of a partial write.
+    pub has_unknown_pages: bool,
     /// Set while the runner's own statements, or those inside VACUUM, are compiled.
     pub is_suspended: bool,
     /// Set while a caller's statement is compiled.
@@ -121,6 +128,13 @@ impl Authorizer {
         }
         if self.is_sandboxed || self.requires_portability {
             check_sandbox_policy(action)?;
+        }
+        // No pragma is cached, so each run is reported, also that of a table-valued function.
+        if self.has_unknown_pages
+            && (action.code == SCAN_PAGES_ACTION
+                || (action.code == SQLITE_PRAGMA && is_listed(action.first, PAGE_PRAGMAS)))
+        {
+            bail!(NotResident, "the statement examines pages, and queued writes lack some");
         }
         if let Some(accesses) = self.accesses.as_mut().filter(|_| !action.is_nested) {
             accesses.record_action(action);

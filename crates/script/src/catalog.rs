@@ -110,6 +110,34 @@ impl SchemaChange {
     }
 }
 
+/// The state before CREATE ... IF NOT EXISTS, which does nothing if another device was first.
+pub struct ConditionalCreation {
+    schema_version: i64,
+}
+
+impl ConditionalCreation {
+    /// Returns `None` unless `step` is such a statement.
+    pub fn capture_state(session: &Session, step: &Step<'_>) -> Result<Option<Self>> {
+        let version = step.prepared.conditional_name.as_ref().map(|_| read_schema_version(session));
+        Ok(version.transpose()?.map(|schema_version| Self { schema_version }))
+    }
+
+    /// Tells the effect tracker if `step`, which has run, has created its object.
+    pub fn report_effect(self, session: &Session, step: &Step<'_>) -> Result<()> {
+        if read_schema_version(session)? != self.schema_version
+            && let Some(effects) = &mut session.handle.callbacks.tracker.borrow_mut().effects
+        {
+            let definition = ValueRef::Text(step.statement.sql.as_bytes());
+            effects.add_unstored_change(CATALOG_NAME, &[definition]);
+        }
+        Ok(())
+    }
+}
+
+fn read_schema_version(session: &Session) -> Result<i64> {
+    session.handle.query_integer("PRAGMA main.schema_version")
+}
+
 /// Passes the rows of `step` to the effect tracker, if it is a CREATE TABLE AS that has succeeded.
 /// Without a random number, it reads only those that have a hash of their own.
 pub fn report_created_rows(session: &mut Session, step: &Step<'_>) -> Result<()> {

@@ -315,6 +315,13 @@ impl ChangeTracker {
         statement.has_changed_row |= !is_command;
         if let Some(effects) = &mut self.effects {
             effects.begin_document(update.arguments.get(2..command_index).unwrap_or_default());
+            // A trigger of an external content table repeats the values of a row that has changed.
+            if full_text.is_some_and(|table| {
+                table.argument_table.is_some() && (update.is_direct || table.content_name.is_none())
+            }) {
+                let values = update.arguments.get(..command_index).unwrap_or(&update.arguments);
+                effects.add_unstored_change(update.table, values);
+            }
         }
         if statement.comparison.is_some() {
             statement.virtual_inputs.add_update(&update, full_text, is_command);

@@ -429,6 +429,8 @@ impl<S: PageSource + 'static> Connection<S> {
             options.sandbox.unwrap_or(default).extend_for_parameters(parameter_bytes)
         });
         self.unconfirmed_version = None;
+        let has_unknown_pages = self.get_partial_state().has_unknown_pages;
+        self.session.handle.callbacks.authorizer.borrow_mut().has_unknown_pages = has_unknown_pages;
         self.apply_limits(sandbox);
         self.session
             .handle

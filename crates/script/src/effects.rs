@@ -231,6 +231,12 @@ impl EffectTracker {
         self.document_hash = columns.iter().fold(0, |hash, value| value.compute_hash(hash));
     }
 
+    /// Adds a change of the table `name` that no row shows, and that `values` describe.
+    pub fn add_unstored_change(&mut self, name: &str, values: &[ValueRef<'_>]) {
+        let digest = &mut self.tables.entry(hash_name(name)).or_default().effects.change_digest;
+        *digest = values.iter().fold(*digest, |hash, value| value.compute_hash(hash));
+    }
+
     /// `is_reserved` is set if the new row's id is from the script's allocator, and `ordinal` if this
     /// transaction has numbered the row in a sequential table.
     pub fn add_change(

@@ -309,7 +309,7 @@ fn forgotten_write_includes_the_cascades_that_its_pragma_enables() {
 /// `.ci/checks/sqlite-assertions` sets the variable. Every other build must lack the slow assertions.
 #[test]
 fn sqlite_has_assertions_only_on_request() {
-    let is_expected = std::env::var_os("LAZYPAGE_EXPECTS_SQLITE_DEBUG").is_some();
+    let is_expected = std::env::var_os("LAZYPAGE_SQLITE_DEBUG").is_some();
     let rows = Database::create("NONE").run_sql("SELECT sqlite_compileoption_used('DEBUG')");
     assert_eq!(rows, Ok(vec![vec![Value::Integer(is_expected.into())]]));
 }
@@ -361,4 +361,84 @@ fn skipped_virtual_table_stays_in_its_transaction_and_savepoints() {
         }
     }
     assert!(skip_count > 50, "only {skip_count} scripts skipped a virtual table");
+}
+
+/// SQLite's authorizer reports no read for the columns of a NATURAL JOIN.
+#[test]
+fn no_query_reads_an_outdated_autoincrement_counter() {
+    let mut template = Database::create("NONE");
+    let setup_sql = "CREATE TABLE invoice (id INTEGER PRIMARY KEY AUTOINCREMENT, job_id);
+        CREATE TABLE receipt (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO receipt VALUES (1);
+        CREATE VIEW counter AS SELECT rowid AS position, * FROM sqlite_sequence;
+        CREATE VIRTUAL TABLE counter_text USING fts5(seq, content=counter, content_rowid=position);
+        CREATE TRIGGER add_invoice AFTER UPDATE OF detail ON job BEGIN
+            INSERT INTO invoice SELECT NULL, job_id FROM part WHERE id = 4 * new.id;
+        END;
+        CREATE TRIGGER copy_invoice AFTER INSERT ON invoice WHEN new.job_id < 0 BEGIN
+            INSERT INTO invoice SELECT NULL, job_id FROM part WHERE id = -4 * new.job_id;
+        END";
+    template.run_sql(setup_sql).unwrap();
+    let queries = [
+        "SELECT * FROM counter",
+        "SELECT * FROM counter WHERE position = 2",
+        "SELECT * FROM counter_text",
+        "SELECT count(*) FROM (SELECT 'invoice' AS name) NATURAL JOIN 'sqlite_sequence'",
+        "SELECT * FROM invoice",
+        "SELECT * FROM receipt",
+        "SELECT * FROM job WHERE owner = 5",
+    ];
+    let (mut answer_count, mut miss_count) = (0, 0);
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut complete = template.fork_database();
+        let mut device = complete.create_device(&queries, || random.random_bool(0.8));
+        for serial in 1..8 {
+            let id = 15 + 450 * random.random_range(0..3);
+            let sql = match random.random_range(0..4) {
+                0 => format!("UPDATE job SET detail = {serial} WHERE id = {id}"),
+                1 => format!("INSERT INTO invoice VALUES ({serial}00, -{id})"),
+                2 => format!("INSERT INTO receipt VALUES ({serial}00)"),
+                _ => "INSERT INTO receipt VALUES (NULL)".to_owned(),
+            };
+            if let Err(error) = device.run_sql(&sql) {
+                // Only SQLite's own rule for a rowid needs the counter.
+                assert!(error.kind == ErrorKind::NotResident && sql.contains("NULL"), "{sql}");
+                continue;
+            }
+            complete.run_sql(&sql).unwrap();
+            for query in queries {
+                let actual = device.run_sql(query).map_err(|error| error.kind);
+                if actual == Err(ErrorKind::NotResident) {
+                    miss_count += 1;
+                } else {
+                    assert_eq!(actual, Ok(complete.run_sql(query).unwrap()), "seed {seed}: {query}");
+                    answer_count += 1;
+                }
+            }
+        }
+    }
+    assert!(answer_count > 1000 && miss_count > 100, "{answer_count} answers, {miss_count} misses");
+}
+
+#[test]
+fn only_page_inspections_fail_on_unknown_pages_whatever_their_names() {
+    let mut database = Database::create("NONE");
+    let setup_sql = "CREATE TABLE setting (dbstat, auto_vacuum);
+        CREATE VIRTUAL TABLE page USING dbstat;
+        CREATE VIEW health AS SELECT * FROM pragma_quick_check";
+    database.run_sql(setup_sql).unwrap();
+    for has_unknown_pages in [false, true, false] {
+        database.0.get_partial_state().has_unknown_pages = has_unknown_pages;
+        database.run_sql("UPDATE setting SET auto_vacuum = dbstat").unwrap();
+        for sql in [
+            "PRAGMA 'integrity_check'",
+            "PRAGMA auto_vacuum",
+            "SELECT * FROM health",
+            "SELECT count(*) FROM dbstat",
+            "SELECT count(*) FROM (SELECT 1 AS pageno) NATURAL JOIN page",
+        ] {
+            let kind = database.run_sql(sql).err().map(|error| error.kind);
+            assert_eq!(kind, has_unknown_pages.then_some(ErrorKind::NotResident), "{sql}");
+        }
+    }
 }

@@ -317,7 +317,22 @@ impl Session {
                 Err(error) => return Err(error),
             }
         }
-        self.forget_writes_of(Some(&script)).map(|()| false)
+        self.forget_writes_of(Some(&script))?;
+        if !entry.is_queued() && !self.has_forgotten_commit(entry) {
+            self.get_reader().view.progress.is_unreadable = true;
+        }
+        Ok(false)
+    }
+
+    /// Returns whether [`Self::forget_writes_of`] has covered every table that the commit of `entry`
+    /// has changed. The server's schema can have a trigger that the snapshot lacks.
+    fn has_forgotten_commit(&mut self, entry: &OutboxEntry) -> bool {
+        let forgotten_tables = self.list_skipped_tables();
+        entry.has_exact_local_run()
+            || entry.is_verified_by_commit()
+            || entry.get_committed_effects().is_some_and(|effects| {
+                effects.tables.iter().all(|changes| forgotten_tables.contains(&changes.table))
+            })
     }
 
     /// Replays `entry`. A write that has never run on the device may be endless, so it has limits, and
@@ -347,7 +362,6 @@ impl Session {
             let effects = entry.get_committed_effects().zip(execution.rows.effects.as_deref());
             let skipped_tables = self.list_skipped_tables();
             return entry.has_exact_local_run()
-                || entry.is_verified_by_commit()
                 || effects
                     .is_some_and(|(commit, own)| commit.has_same_changes(own, &skipped_tables));
         }
@@ -466,11 +480,11 @@ impl Session {
     /// Adds the changes of the transaction that has just run on this session to its view.
     pub fn apply_changes(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
         let omission = self.get_omission();
+        self.get_connection().get_partial_state().has_unknown_pages |= omission > Omission::Nothing;
         let reader = self.get_reader();
         let (engine, view) = (&reader.engine, &mut reader.view);
         view.base = None;
         view.progress.is_partial |= omission > Omission::Nothing;
-        view.progress.has_skipped_writes |= omission >= Omission::Writes;
         let page_count = view.get_page_count();
         let replayed = match &mut view.replayed {
             Some(replayed) => replayed,
@@ -499,8 +513,7 @@ fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
     let skip_row_guards = entry.mode != WriteMode::Script;
     let is_first_run = is_queued_script(entry) && (!entry.is_recorded || entry.needs_shown_rows());
     let mode = if is_first_run { RunMode::RecordScript } else { RunMode::Replay };
-    let committed_rows =
-        entry.rows.as_ref().filter(|_| !entry.is_queued() && !entry.is_verified_by_commit());
+    let committed_rows = entry.rows.as_ref().filter(|_| !entry.is_queued());
     let committed_numbers =
         committed_rows.map(|rows| rows.sequential_rowids.clone()).unwrap_or_default();
     RunOptions { skip_row_guards, committed_numbers, discard_rows: true, ..mode.into() }

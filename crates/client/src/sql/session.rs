@@ -24,16 +24,6 @@ use crate::{
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 /// A longer parameter of a write is new content, which does not say what pages it needs.
 const MAX_LEARNED_PARAMETER_BYTES: usize = 40;
-/// These examine the pages themselves, which differ in a partial view.
-const PAGE_INSPECTIONS: [&str; 7] = [
-    "auto_vacuum",
-    "pragma_auto_vacuum",
-    "integrity_check",
-    "quick_check",
-    "pragma_integrity_check",
-    "pragma_quick_check",
-    "dbstat",
-];
 
 pub(super) struct Source {
     page_size: PageSize,
@@ -221,38 +211,8 @@ impl Session {
         names.iter().map(|name| hash_name(name)).collect()
     }
 
-    /// Fails if the view is partial and one of `statements` examines its pages. Also fails for
-    /// `data_version`, which SQLite keeps for each pooled connection.
-    pub fn check_page_inspections(&mut self, statements: &[Statement]) -> Result<()> {
-        if statements.iter().any(|statement| reads_data_version(&statement.sql)) {
-            bail!(SqlError, "data_version is available only as a PRAGMA of a connection");
-        }
-        let mut tokens = statements.iter().flat_map(|statement| tokenize(&statement.sql));
-        if self.get_view().progress.is_partial
-            && tokens.any(|token| PAGE_INSPECTIONS.iter().any(|name| token.is_keyword(name)))
-        {
-            bail!(NotResident, "the statement examines pages, and queued writes lack some");
-        }
-        // SQLite's own reads of it go on, since they give no rowid of a queued write.
-        let mut tokens = statements.iter().flat_map(|statement| tokenize(&statement.sql));
-        if (self.get_view().progress.has_skipped_writes || self.get_omission() >= Omission::Writes)
-            && tokens.any(|token| {
-                token
-                    .text
-                    .trim_matches(['"', '`', '[', ']'])
-                    .eq_ignore_ascii_case("sqlite_sequence")
-            })
-        {
-            bail!(
-                NotResident,
-                "sqlite_sequence may lack the inserts of a trigger that needs a missing page"
-            );
-        }
-        Ok(())
-    }
-
     pub fn run_script(&mut self, script: &Arc<Script>, options: RunOptions) -> Result<Execution> {
-        self.check_page_inspections(&script.statements)?;
+        script.statements.iter().try_for_each(refuse_data_version)?;
         self.get_reader().set_query(script.clone());
         self.get_connection().run_script(script, &options)
     }
@@ -292,6 +252,14 @@ impl Drop for Session {
         drop(idle);
         drop(evicted);
     }
+}
+
+/// Fails if `statement` reads `data_version`, which SQLite keeps for each pooled connection.
+pub(super) fn refuse_data_version(statement: &Statement) -> Result<()> {
+    if reads_data_version(&statement.sql) {
+        bail!(SqlError, "data_version is available only as a PRAGMA of a connection");
+    }
+    Ok(())
 }
 
 fn reads_data_version(sql: &str) -> bool {

@@ -55,7 +55,7 @@ impl OpenTransaction {
         }
         let mut statement = statement.clone();
         statement.named_parameters.extend_from_slice(named);
-        self.session.check_page_inspections(std::slice::from_ref(&statement))?;
+        super::session::refuse_data_version(&statement)?;
         let earlier = &self.script.statements;
         let is_needed = |earlier: &&Statement| !earlier.bind.is_empty() || may_write(&earlier.sql);
         let is_short = earlier.len() <= MAX_PREFETCHED_STATEMENT_COUNT;

@@ -20,7 +20,7 @@ use lazypage_replica::DeviceFile;
 use super::Progress;
 
 /// Changes with the layout, and with the meaning of a partial write's pages.
-const FORMAT: &[u8; 16] = b"lazypage view 3\0";
+const FORMAT: &[u8; 16] = b"lazypage view 4\0";
 const HEADER_BYTES: usize = 128;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The page bytes that a view keeps in memory.
@@ -126,7 +126,6 @@ impl ReplayedPages {
             included_count: fields.get_u32(),
             missing_count: fields.get_u32(),
             resident_page_count: fields.get_u32(),
-            has_skipped_writes: fields.first() != Some(&0),
             is_partial: fields.get_u8() != 0,
             is_unreadable: fields.get_u8() != 0,
             has_assumed_outcome: fields.get_u8() != 0,

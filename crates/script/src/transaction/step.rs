@@ -12,7 +12,7 @@ use lazypage_core::version2::Layout;
 use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;
-use crate::catalog::{SchemaChange, report_created_rows};
+use crate::catalog::{ConditionalCreation, SchemaChange, report_created_rows};
 use crate::changes::{ChangeTracker, TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
@@ -152,6 +152,7 @@ pub fn run_step<'a>(
         true => SchemaChange::capture_state(session, step)?,
         false => None,
     };
+    let conditional_creation = ConditionalCreation::capture_state(session, step)?;
     callbacks.random_state.set(step.seed);
     lazypage_vfs::with_environment(|environment| environment.has_skipped_random = false);
     if let Some(counters) = step.statement.origin.as_ref().and_then(|origin| origin.counters) {
@@ -188,6 +189,7 @@ pub fn run_step<'a>(
     }
     if effects.sql_failure.is_none() {
         report_created_rows(session, step)?;
+        conditional_creation.map_or(Ok(()), |creation| creation.report_effect(session, step))?;
     }
     let error_code = effects.sql_failure.as_ref().map(|(code, _)| *code);
     if let Some(comparison) = &callbacks.tracker.borrow().version1
