@@ -331,7 +331,8 @@ fn skipped_virtual_table_stays_in_its_transaction_and_savepoints() {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut complete = template.fork_database();
         let cached_share = *[0.5, 0.8, 0.95].choose(random).unwrap();
-        let mut device = complete.create_device(&queries, || random.random_bool(cached_share));
+        let pins = ["SELECT * FROM search_config"];
+        let mut device = complete.create_device(&pins, || random.random_bool(cached_share));
         let (mut sql, mut savepoint_count) = (String::new(), 0);
         for id in 10_000..10_012 {
             let choice = random.random_range(0..if savepoint_count > 0 { 8 } else { 6 });
