@@ -59,6 +59,8 @@ export interface QueryResult extends Rows, Statistics {
   includedWriteCount: number;
   /** Queued writes that they do not, for example for lack of pages. */
   missingWriteCount: number;
+  /** The included writes that have left a constraint check or a trigger to the server. */
+  assumedWriteCount: number;
 }
 
 export interface QueueOptions {

@@ -216,6 +216,8 @@ pub struct QueryResult {
     pub included_write_count: u64,
     /// Those that they do not, because their pages are not resident.
     pub missing_write_count: u64,
+    /// The included writes that have left a constraint check or a trigger to the server.
+    pub assumed_write_count: u64,
     pub statistics: Statistics,
 }
 
@@ -228,6 +230,7 @@ impl From<client::QueryResult> for QueryResult {
             lsn: result.view.snapshot.id.lsn,
             included_write_count: result.view.included_write_count as u64,
             missing_write_count: result.view.missing_write_count as u64,
+            assumed_write_count: result.view.assumed_write_count as u64,
             statistics: result.statistics.into(),
         }
     }

@@ -23,6 +23,8 @@ pub struct QueryResult {
     #[pyo3(get)]
     missing_write_count: usize,
     #[pyo3(get)]
+    assumed_write_count: usize,
+    #[pyo3(get)]
     pages_fetched: u64,
     #[pyo3(get)]
     bytes_down: u64,
@@ -47,6 +49,7 @@ impl QueryResult {
             lsn: result.view.snapshot.id.lsn,
             included_write_count: result.view.included_write_count,
             missing_write_count: result.view.missing_write_count,
+            assumed_write_count: result.view.assumed_write_count,
             pages_fetched: result.statistics.pages_fetched,
             bytes_down: result.statistics.bytes_down,
             round_trips: result.statistics.round_trips,

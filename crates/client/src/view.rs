@@ -34,6 +34,9 @@ pub struct ViewInfo {
     /// used, is a `Script` write whose guard fails on this snapshot, or is listed as `Queued` with an
     /// error. Refused writes are in neither count.
     pub missing_write_count: usize,
+    /// The included writes that have left a constraint check or a trigger to the server, because a
+    /// page was missing. The server may refuse such a write even if no other device has written.
+    pub assumed_write_count: usize,
     /// Whether one of those writes has run without some page, so that the pages fail an integrity check.
     pub is_partial: bool,
 }
@@ -46,6 +49,8 @@ pub(crate) struct Progress {
     pub entry_digest: u64,
     pub included_count: u32,
     pub missing_count: u32,
+    /// See [`ViewInfo::assumed_write_count`].
+    pub assumed_count: u32,
     /// The size of the cache before the first entry was considered.
     pub resident_page_count: u32,
     /// Some key ranges are unknown, or some pages are leaked.
@@ -132,6 +137,7 @@ impl View {
             snapshot: self.snapshot,
             included_write_count: self.progress.included_count as usize,
             missing_write_count: self.progress.missing_count as usize,
+            assumed_write_count: self.progress.assumed_count as usize,
             is_partial: self.progress.is_partial,
         }
     }

@@ -30,7 +30,7 @@ void lazypage_sqlite3_set_hooks(sqlite3 *db, const LazypageHooks *hooks) {
 int lazypage_sqlite3_look_up_rowid(LazypageLookup *lookup, i64 rowid) {
   int comparison = -1;
   int code = sqlite3BtreeTableMoveto(lookup->cursor, rowid, 1, &comparison);
-  lookup->code = lazypage_assume_rowid_unused(lookup->cursor, code, &comparison);
+  lookup->code = lazypage_assume_rowid_unused(lookup->cursor, code, rowid, &comparison);
   return lookup->code == SQLITE_OK ? comparison == 0 : -1;
 }
 

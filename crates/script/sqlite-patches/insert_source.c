@@ -27,11 +27,16 @@ typedef struct {
   VdbeCursor **cursors;
 } LazypageProgram;
 
+#define LAZYPAGE_INITIAL_HASH 0xCBF29CE484222325ULL
+
 /* FNV-1a, over the bytes of `value`. */
+static u64 lazypageAddToHash(u64 hash, u64 value, int byte_count) {
+  for (; byte_count > 0; byte_count--, value >>= 8) hash = (hash ^ (value & 0xFF)) * 0x100000001B3ULL;
+  return hash;
+}
+
 static void lazypageHashInteger(LazypageInsertSource *source, u64 value, int byte_count) {
-  for (; byte_count > 0; byte_count--, value >>= 8) {
-    source->key_hash = (source->key_hash ^ (value & 0xFF)) * 0x100000001B3ULL;
-  }
+  source->key_hash = lazypageAddToHash(source->key_hash, value, byte_count);
 }
 
 static void lazypageHashCursor(LazypageInsertSource *source, VdbeCursor *cursor) {
@@ -205,7 +210,7 @@ void lazypage_sqlite3_describe_insert(sqlite3 *db, LazypageInsertSource *source)
   }
   lazypageDescribeOrigin(source, vdbe);
   if (source->skips_loops) return;
-  source->key_hash = 0xCBF29CE484222325ULL;
+  source->key_hash = LAZYPAGE_INITIAL_HASH;
   for (address = 0; address < MIN(vdbe->nOp, LAZYPAGE_MAX_SCANNED_OP_COUNT); address++) {
     const Op *op = &vdbe->aOp[address];
     int is_insert = op->opcode == OP_Insert && op->p4type == P4_TABLE;

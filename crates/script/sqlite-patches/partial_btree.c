@@ -31,6 +31,26 @@ static int lazypage_control_file(BtShared *pBt, int op, void *pArgument){
   return sqlite3OsFileControl(sqlite3PagerFile(pBt->pPager), op, pArgument);
 }
 
+/* Returns the index of the main database whose b-tree is at `root_page`, or NULL. */
+static Index *lazypage_find_index(sqlite3 *db, Pgno root_page) {
+  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
+  for (; element; element = sqliteHashNext(element)) {
+    Index *index = sqliteHashData(element);
+    if (index->tnum == root_page) return index;
+  }
+  return 0;
+}
+
+/* Likewise for a table. */
+static Table *lazypage_find_table(sqlite3 *db, Pgno root_page) {
+  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
+  for (; element; element = sqliteHashNext(element)) {
+    Table *table = sqliteHashData(element);
+    if (table->tnum == root_page) return table;
+  }
+  return 0;
+}
+
 static void lazypage_load_mode(BtShared *pBt){
   int mode = 0;
   lazypage_control_file(pBt, LAZYPAGE_FCNTL_GET_MODE, &mode);
@@ -349,12 +369,13 @@ static int lazypage_delete_divider(BtCursor *pCur, int rc, int depth, int index,
 }
 
 /* Completes the lookup of an allocated rowid that failed with `rc`. The server repeats it. */
-static int lazypage_assume_rowid_unused(BtCursor *pCur, int rc, int *pComparison){
+static int lazypage_assume_rowid_unused(BtCursor *pCur, int rc, i64 rowid, int *pComparison){
+  Mem key = {.flags = MEM_Int, .u.i = rowid};
   if( !lazypage_is_miss(pCur->pBt, rc) ) return rc;
   lazypage_accept_miss(pCur->pBt, LAZYPAGE_OMITTED_NOTHING);
   lazypage_reset_cursor(pCur);
   *pComparison = -1;
-  return SQLITE_OK;
+  return lazypage_assume_row_unused(pCur, &key);
 }
 
 /* Tells the VFS the root page and the key of the cursor's entry, and whether its record is read. */

@@ -70,15 +70,10 @@ static int lazypage_search_page(const LazypageKeySearch *pSearch, Pgno pgno, int
 /* Returns whether a resident row has the key that the OP_NoConflict `pOp` could not look up. */
 static int lazypage_find_resident_duplicate(Vdbe *p, const Op *pOp, const Mem *pOwnRowid){
   VdbeCursor *pC = p->apCsr[pOp->p1];
-  HashElem *pElement = sqliteHashFirst(&p->db->aDb[0].pSchema->idxHash);
-  for(; pElement; pElement=sqliteHashNext(pElement)){
-    Index *pIndex = sqliteHashData(pElement);
-    if( pIndex->tnum==pC->pgnoRoot && HasRowid(pIndex->pTable) && !pIndex->pPartIdxWhere ){
-      LazypageKeySearch search = {p->db, pIndex, pC->pKeyInfo, &p->aMem[pOp->p3], pOwnRowid};
-      return lazypage_search_page(&search, pIndex->pTable->tnum, 0);
-    }
-  }
-  return 0;
+  Index *pIndex = lazypage_find_index(p->db, pC->pgnoRoot);
+  LazypageKeySearch search = {p->db, pIndex, pC->pKeyInfo, &p->aMem[pOp->p3], pOwnRowid};
+  return pIndex && HasRowid(pIndex->pTable) && !pIndex->pPartIdxWhere
+      && lazypage_search_page(&search, pIndex->pTable->tnum, 0);
 }
 
 /* Returns the address of the constraint's error if another resident row has that key, and otherwise -1.

@@ -27,11 +27,8 @@ static void lazypage_report_skipped_table(sqlite3 *db, const char *zName){
 }
 
 static void lazypage_report_skipped_tree(sqlite3 *db, Pgno iRoot){
-  HashElem *pElement = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
-  for(; pElement; pElement=sqliteHashNext(pElement)){
-    Table *pTable = sqliteHashData(pElement);
-    if( pTable->tnum==iRoot ) lazypage_report_skipped_table(db, pTable->zName);
-  }
+  const Table *pTable = lazypage_find_table(db, iRoot);
+  if( pTable ) lazypage_report_skipped_table(db, pTable->zName);
 }
 
 /* Drops what a virtual table has buffered or cached. xRollback ends the table's transaction, so the
@@ -161,12 +158,8 @@ static int lazypage_skip_frame(Vdbe *p){
 
 /* Returns whether the b-tree `iRoot` is a unique index of `columnCount` columns. */
 static int lazypage_is_unique_key(sqlite3 *db, Pgno iRoot, int columnCount){
-  HashElem *pElement = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
-  for(; pElement; pElement=sqliteHashNext(pElement)){
-    Index *pIndex = sqliteHashData(pElement);
-    if( pIndex->tnum==iRoot ) return IsUniqueIndex(pIndex) && pIndex->nKeyCol==columnCount;
-  }
-  return 0;
+  const Index *pIndex = lazypage_find_index(db, iRoot);
+  return pIndex && IsUniqueIndex(pIndex) && pIndex->nKeyCol==columnCount;
 }
 
 static UnpackedRecord lazypage_create_key(VdbeCursor *pC, Mem *aValues, int valueCount){
@@ -227,6 +220,11 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
       int errorAddress = lazypage_check_resident_rows(p, pOp);
       if( errorAddress>=0 ) return errorAddress;
     }
+    if( isProbe && pOp->p5==LAZYPAGE_PROBE_UNIQUE
+     && lazypage_assume_row_unused(pC->uc.pCursor, &p->aMem[pOp->p3])
+    ){
+      return -1;
+    }
     if( isProbe && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->opcode==OP_Found) ) return pOp->p2;
     return address+1;
   }
@@ -255,7 +253,9 @@ static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
   switch( pOp->opcode ){
     case OP_NotExists: case OP_SeekRowid: case OP_SeekGE: case OP_SeekLE: {
       address = lazypage_complete_lookup(p, pOp, *pRc);
+      break;
     }
+    case OP_Column: case OP_IdxRowid: address = lazypage_abandon_key_check(p, pOp);
   }
   /* A cursor on a forgotten b-tree fails without a read, and a failed recovery clears the miss. */
   if( address<0 ) lazypage_control_file(pBt, LAZYPAGE_FCNTL_REPORT_UNKNOWN, 0);

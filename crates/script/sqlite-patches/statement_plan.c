@@ -54,16 +54,6 @@ static int lazypage_visit_expression_column(Walker *walker, Expr *expression) {
   return WRC_Continue;
 }
 
-/* Returns the index of the main database whose b-tree is at `root_page`, or NULL. */
-static Index *lazypage_find_index(sqlite3 *db, Pgno root_page) {
-  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
-  for (; element; element = sqliteHashNext(element)) {
-    Index *index = sqliteHashData(element);
-    if (index->tnum == root_page) return index;
-  }
-  return 0;
-}
-
 /* Returns whether one of the `count` instructions at `op` starts a scan of `cursor`. */
 static int lazypage_is_cursor_scanned(const Op *op, int count, int cursor) {
   for (; count > 0; op++, count--) {

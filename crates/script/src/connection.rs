@@ -430,7 +430,7 @@ impl<S: PageSource + 'static> Connection<S> {
         });
         self.unconfirmed_version = None;
         let has_unknown_pages = self.get_partial_state().has_unknown_pages;
-        self.session.handle.callbacks.authorizer.borrow_mut().has_unknown_pages = has_unknown_pages;
+        self.session.handle.set_unknown_pages(has_unknown_pages);
         self.apply_limits(sandbox);
         self.session
             .handle

@@ -200,6 +200,8 @@ class QueryResult:
     """The device's unconfirmed writes that the rows reflect."""
     missing_write_count: int
     """Those that they do not, because their pages are not resident."""
+    assumed_write_count: int
+    """The included writes that have left a constraint check or a trigger to the server."""
     pages_fetched: int
     bytes_down: int
     round_trips: int

@@ -169,6 +169,7 @@ pub fn convert_query_result(result: &crate::QueryResult) -> Json {
     json["lsn"] = snapshot.id.lsn.into();
     json["included_write_count"] = (*included_write_count).into();
     json["missing_write_count"] = (*missing_write_count).into();
+    json["assumed_write_count"] = view.assumed_write_count.into();
     add_statistics(json, *statistics)
 }
 

@@ -466,7 +466,7 @@ impl Session {
         self.get_reader().view.progress.is_partial = true;
         self.allow_partial_writes();
         match script.map(|script| self.get_connection().forget_written_tables(script)) {
-            Some(Ok(changes)) => return self.apply_changes(changes.as_ref()),
+            Some(Ok(changes)) => return self.apply_pages(changes.as_ref()),
             Some(Err(error))
                 if error.kind != ErrorKind::NotResident && !is_terminal_error(&error) =>
             {
@@ -479,6 +479,12 @@ impl Session {
 
     /// Adds the changes of the transaction that has just run on this session to its view.
     pub fn apply_changes(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
+        let is_assumed = self.get_omission() >= Omission::Checks;
+        self.get_reader().view.progress.assumed_count += u32::from(is_assumed);
+        self.apply_pages(changes)
+    }
+
+    fn apply_pages(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
         let omission = self.get_omission();
         self.get_connection().get_partial_state().has_unknown_pages |= omission > Omission::Nothing;
         let reader = self.get_reader();

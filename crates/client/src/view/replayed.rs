@@ -125,6 +125,7 @@ impl ReplayedPages {
             entry_digest: fields.get_u64(),
             included_count: fields.get_u32(),
             missing_count: fields.get_u32(),
+            assumed_count: fields.get_u32(),
             resident_page_count: fields.get_u32(),
             is_partial: fields.get_u8() != 0,
             is_unreadable: fields.get_u8() != 0,
@@ -231,6 +232,7 @@ impl ReplayedPages {
         header.put_u64(progress.entry_digest);
         header.put_u32(progress.included_count);
         header.put_u32(progress.missing_count);
+        header.put_u32(progress.assumed_count);
         header.put_u32(progress.resident_page_count);
         let flags = [progress.is_partial, progress.is_unreadable, progress.has_assumed_outcome];
         header.extend(flags.map(u8::from));

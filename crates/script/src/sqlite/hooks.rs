@@ -55,6 +55,7 @@ unsafe extern "C" {
         visit_row: unsafe extern "C" fn(*mut c_void, *const u8, u32, u32),
     ) -> c_int;
     fn lazypage_sqlite3_expire_full_text_options(db: *mut ffi::sqlite3);
+    fn lazypage_sqlite3_set_key_checks(db: *mut ffi::sqlite3, is_enabled: c_int);
     fn lazypage_sqlite3_set_cookie_offset(db: *mut ffi::sqlite3, offset: u32);
     fn lazypage_sqlite3_visit_default(
         db: *mut ffi::sqlite3,
@@ -124,6 +125,14 @@ impl Handle {
     pub fn expire_full_text_options(&self) {
         // SAFETY: the connection is open.
         unsafe { lazypage_sqlite3_expire_full_text_options(self.raw) }
+    }
+
+    /// Sets whether the next transaction reads the result of a partial write. Its statements then
+    /// check the keys that the write has assumed to be unused, and cannot examine pages.
+    pub fn set_unknown_pages(&self, has_unknown_pages: bool) {
+        self.callbacks.authorizer.borrow_mut().has_unknown_pages = has_unknown_pages;
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_set_key_checks(self.raw, has_unknown_pages.into()) }
     }
 
     /// Sets what the VFS adds to the schema cookie, which `PRAGMA schema_version` subtracts.

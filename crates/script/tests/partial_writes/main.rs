@@ -1,5 +1,7 @@
 //! Writes on a source that lacks pages, compared with the same writes on all pages.
 
+mod assumed_keys;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::script::{Script, Setting, Statement, Value};
@@ -84,10 +86,14 @@ impl Database {
     }
 
     fn create(auto_vacuum: &str) -> Self {
+        Self::create_from_sql(&format!("PRAGMA auto_vacuum = {auto_vacuum}; {SCHEMA_SQL}"))
+    }
+
+    fn create_from_sql(sql: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("source.db");
-        let pragmas = format!("PRAGMA page_size = 512; PRAGMA auto_vacuum = {auto_vacuum};");
-        rusqlite::Connection::open(&path).unwrap().execute_batch(&(pragmas + SCHEMA_SQL)).unwrap();
+        let sql = format!("PRAGMA page_size = 512; {sql}");
+        rusqlite::Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
         let file = std::fs::read(path).unwrap();
         Self::open(MemorySource::new(PageSize::new(512).unwrap(), &file), BTreeSet::new())
     }
@@ -111,11 +117,14 @@ impl Database {
     fn reopen_connection(&mut self) {
         let SparseSource { volume, missing } = self.0.get_source();
         *self = Self::open(volume.clone(), missing.clone());
+        self.0.get_partial_state().has_unknown_pages = true;
         self.0.get_partial_state().allows_partial_writes = true;
     }
 
     fn publish_changes(&mut self, changes: Option<DirtyPages>) {
         let Some(changes) = changes else { return };
+        let state = self.0.get_partial_state();
+        state.has_unknown_pages |= state.omission > Omission::Nothing;
         let source = self.0.get_source_mut();
         source.missing.retain(|&index| changes.get_page(index).unwrap().is_none());
         let version = source.volume.apply_pages(&changes).unwrap();
@@ -412,7 +421,11 @@ fn no_query_reads_an_outdated_autoincrement_counter() {
                 if actual == Err(ErrorKind::NotResident) {
                     miss_count += 1;
                 } else {
-                    assert_eq!(actual, Ok(complete.run_sql(query).unwrap()), "seed {seed}: {query}");
+                    assert_eq!(
+                        actual,
+                        Ok(complete.run_sql(query).unwrap()),
+                        "seed {seed}: {query}"
+                    );
                     answer_count += 1;
                 }
             }
