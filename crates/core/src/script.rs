@@ -105,6 +105,10 @@ pub struct Script {
     /// The view in which the script saw its rows. `None` stands for the default.
     #[serde(with = "crate::version2::added_in_version4")]
     pub basis: Option<Box<RowBasis>>,
+    /// Whether SQLite's own rule has numbered its rows of sequential tables, as in a queued `strict`
+    /// write. Its other rowids come from `rowids`. Set by recording.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub has_native_numbers: bool,
 }
 
 impl Script {
@@ -136,10 +140,16 @@ impl Script {
     /// therefore moves to the surplus lane, where every copy of its replica computes the same ones.
     pub fn clear_expectations(&mut self) {
         self.statements.iter_mut().for_each(|statement| statement.expect = None);
-        self.based_on = None;
+        (self.based_on, self.has_native_numbers) = (None, false);
         if self.rowids == RowidSource::Native {
             self.rowids = RowidSource::Unreserved;
         }
+    }
+
+    /// Returns whether SQLite's own rule assigns some of its rowids. On a later snapshot, such a rowid
+    /// may belong to an unrelated row.
+    pub fn has_provisional_rowids(&self) -> bool {
+        self.rowids == RowidSource::Native || self.has_native_numbers
     }
 
     /// Returns whether every statement has a complete expectation.

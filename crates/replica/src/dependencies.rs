@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use graph::Requirements;
 use lazypage_core::script::{
-    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, write_set::VOLUME_KEY,
+    RowChange, RowChangeKind, Script, Value, WriteSet, write_set::VOLUME_KEY,
 };
 pub(crate) use provisional::PossibleWrites;
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ pub(crate) struct Footprint {
 pub(crate) fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i64> {
     match change.key[..] {
         [(_, Value::Integer(rowid))]
-            if change.kind == RowChangeKind::Insert && script.rowids == RowidSource::Native =>
+            if change.kind == RowChangeKind::Insert && script.has_provisional_rowids() =>
         {
             Some(rowid)
         }
@@ -70,7 +70,7 @@ impl Footprint {
         let WriteSet { row_changes, has_all_row_changes, .. } = &*script.write_set;
         // Rows that were derived from pages have explicit keys, although SQLite has chosen them.
         let has_native_rowid = row_changes.iter().any(|it| find_native_rowid(script, it).is_some())
-            || (script.rowids == RowidSource::Native && !has_all_row_changes);
+            || (script.has_provisional_rowids() && !has_all_row_changes);
         self.written_keys.extend(has_native_rowid.then_some((VOLUME_KEY, true)));
         self.written_keys.extend(token_keys.iter().map(|key| (*key, false)));
     }

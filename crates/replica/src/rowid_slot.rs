@@ -26,7 +26,7 @@ impl ReplicaState {
         Some(self.ledger.rowid_slot.owner_seed? ^ self.instance_id)
     }
 
-    /// Returns the allocator for the first run of a `checked` or `script` write. It has no slot
+    /// Returns the allocator for the first run of a write with final rowids. It has no slot
     /// until a sync has given one to this copy of the replica.
     pub fn get_rowid_allocator(&self) -> RowidAllocator {
         let RowidSlot { assignment, allocator, .. } = &self.ledger.rowid_slot;

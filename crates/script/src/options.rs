@@ -148,6 +148,10 @@ pub struct RunOptions {
     pub committed_numbers: Vec<(String, Range<i64>)>,
     /// Limits the tables that statements name. Their triggers and cascades are not limited.
     pub table_permissions: Option<TablePermissions>,
+    /// Set for the first run of a `strict` write, whose pages are committed. It may use what only a
+    /// device can run, and SQLite's own rule numbers its rows of sequential tables.
+    #[serde(skip)]
+    pub is_strict: bool,
     /// Reserves rowids as the script needs them. Set it only before the write is queued.
     #[serde(skip)]
     pub rowid_allocator: Option<RowidAllocator>,

@@ -1,4 +1,4 @@
-//! Chooses the rowids that SQLite would assign in a `checked` or `script` write.
+//! Chooses the rowids that SQLite would assign in a `checked`, `script` or queued `strict` write.
 //!
 //! Invariant: the id of a row depends only on the script, on its statement, and on how many rows
 //! that statement has inserted into the same table before, apart from those of triggers that the device
@@ -36,6 +36,10 @@ pub struct RowidAssigner {
     allocator: Option<RowidAllocator>,
     /// Whether this run is the one that commits.
     is_commit: bool,
+    /// Whether sequential tables keep SQLite's rule, and their numbers are compared by value.
+    uses_native_numbers: bool,
+    /// The value for [`Script::has_native_numbers`].
+    pub has_native_numbers: bool,
     /// Whether it lists the tables that get final ids, since no expectation will cover them.
     lists_final_tables: bool,
     /// The lowercase names in [`SEQUENTIAL_TABLE`], once they are loaded.
@@ -81,6 +85,7 @@ impl RowidAssigner {
             inherited_rowids: origins.flat_map(|it| &it.rowids).map(|it| it.1.rowid).collect(),
             allocator,
             lists_final_tables,
+            uses_native_numbers: options.is_strict || script.has_native_numbers,
             committed_numbers: options.committed_numbers.clone(),
             is_commit: options.mode == RunMode::Verify,
             ..Self::default()
@@ -146,6 +151,10 @@ impl RowidAssigner {
     ) -> Result<Option<i64>> {
         let is_sequential = self.is_sequential(table);
         let Some(sequence) = &mut self.sequence else { return Ok(None) };
+        if is_sequential && self.uses_native_numbers {
+            self.has_native_numbers = true;
+            return Ok(None);
+        }
         let root_page = table.root_page;
         let index = self.cursors.iter().position(|cursor| cursor.root_page == root_page);
         let index = index.unwrap_or_else(|| {
@@ -238,7 +247,7 @@ impl RowidAssigner {
 
     /// Receives a rowid that was assigned by any rule.
     pub fn record_assignment(&mut self, table: &Table, rowid: i64) {
-        if self.is_sequential(table) {
+        if self.is_sequential(table) && !self.uses_native_numbers {
             self.sequential_count += 1;
             self.sequential_tags
                 .entry(table.root_page)

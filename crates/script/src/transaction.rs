@@ -96,7 +96,7 @@ impl Transaction {
             discard_changes: options.discard_changes,
             skip_row_guards: options.skip_row_guards,
             is_sandboxed: sandbox.is_some(),
-            is_local: sandbox.is_none() && tracker.rowids.is_native(),
+            is_local: sandbox.is_none() && (options.is_strict || tracker.rowids.is_native()),
             is_interactive: false,
             explains_conflicts,
             remaining_output_bytes: (sandbox.map(|sandbox| sandbox.max_output_bytes))
@@ -161,6 +161,7 @@ impl Transaction {
         let tracked = tracker.effects.map(EffectTracker::into_effects).unwrap_or_default();
         if let Some((script, recorder)) = self.recorded_script.as_mut().zip(tracker.recorder) {
             script.rowids = tracker.rowids.get_source();
+            script.has_native_numbers = tracker.rowids.has_native_numbers;
             script.set_shown_inserts(tracked.shown_inserts);
             script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
             let has_placeholder = tracker.rowids.has_sequential_rowid();

@@ -65,10 +65,20 @@ impl<'a> Attempt<'a> {
             WriteMode::Strict | WriteMode::Checked => RunMode::RecordChecked,
             WriteMode::Script => RunMode::RecordScript,
         };
-        let is_allocating = self.mode != WriteMode::Strict;
         let rowid_allocator =
-            is_allocating.then(|| replica.engine.lock().state.get_rowid_allocator());
-        RunOptions { mode, rowid_allocator, create_read_token: true, ..RunOptions::default() }
+            self.has_final_rowids().then(|| replica.engine.lock().state.get_rowid_allocator());
+        RunOptions {
+            rowid_allocator,
+            is_strict: self.mode == WriteMode::Strict,
+            create_read_token: true,
+            ..mode.into()
+        }
+    }
+
+    /// Returns whether the replica allocates its rowids. Only an online `strict` write keeps SQLite's
+    /// rule, because its caller waits for the outcome before it can use them.
+    fn has_final_rowids(&self) -> bool {
+        self.mode != WriteMode::Strict || !self.is_online
     }
 
     pub fn create_submission(&self) -> Submission {
@@ -188,7 +198,7 @@ impl Replica {
     /// Returns `script` with everything that determines its result.
     pub(super) fn prepare_script(&self, script: &Script, attempt: &Attempt) -> Script {
         let mut script = self.pin_script_environment(script);
-        if attempt.mode == WriteMode::Strict {
+        if !attempt.has_final_rowids() {
             script.rowids = RowidSource::Native;
         }
         if let Some(read_token) = attempt.options.based_on.clone() {

@@ -77,7 +77,7 @@ pub enum RowidSource {
     Unreserved,
     /// The reservation, and then the surplus lane.
     Reserved(RowidReservation),
-    /// SQLite's own rule, for the recording of a `strict` write.
+    /// SQLite's own rule, for an online `strict` write or a COMMIT of the SQLite extension.
     Native,
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use lazypage_core::script::{
-    AssignedRowid, ChangeSource, RowChange, RowChangeKind, RowidSource, Script, Setting, Statement,
+    AssignedRowid, ChangeSource, RowChange, RowChangeKind, Script, Setting, Statement,
     StatementOrigin, StatementRecord, Value, tokens::tokenize,
 };
 
@@ -309,7 +309,7 @@ impl Plan {
         let mut parts = match (form, recorded.syntax) {
             (Form::Dropped, _) => Vec::new(),
             (Form::Pinned, Some(syntax)) => {
-                self.pin_statement(recorded, syntax, original.script.rowids == RowidSource::Native)
+                self.pin_statement(recorded, syntax, original.script.has_provisional_rowids())
             }
             _ => {
                 let resolve = |it: &RowChange| match it.source.is_primary() {
@@ -341,7 +341,7 @@ impl Plan {
         let (script, record) = (&original.script, original.statements[index].record);
         let inherited = script.statements[index].origin.as_deref();
         let seed_index = inherited.map_or(index as i64, |origin| origin.seed_index);
-        let has_final_rowids = script.rowids != RowidSource::Native;
+        let has_final_rowids = !script.has_provisional_rowids();
         for (part_index, Part { statement, ordinal, changes }) in parts.iter_mut().enumerate() {
             let mut origin =
                 statement.origin.take().map_or_else(StatementOrigin::default, |it| *it);

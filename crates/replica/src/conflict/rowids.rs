@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazypage_core::script::{
-    AssignedRowid, RowChange, RowChangeKind, RowidSource, Script, Value,
+    AssignedRowid, RowChange, RowChangeKind, Script, Value,
     write_set::compute_rowid_key,
 };
 
@@ -74,7 +74,7 @@ impl MovedRowids {
     }
 
     pub fn add_statement(&mut self, run: &StatementRun) {
-        if run.original.script.rowids == RowidSource::Native {
+        if run.original.script.has_provisional_rowids() {
             self.add_moves(run);
         }
         let inserts = run.iterate_new_changes().filter(|change| change.source.is_primary());
@@ -145,14 +145,14 @@ impl MovedRowids {
     }
 
     /// Returns whether `run` merges the recorded `change`, an insert, into another device's row,
-    /// although its key may contain a moved rowid. That row then belongs to another parent.
+    /// although a rowid has moved. Its key may be computed from that rowid, in any way, and that row
+    /// then belongs to another parent.
     pub fn merges_moved_key(&self, run: &StatementRun, change: &RowChange) -> bool {
-        let mut integers = change.key.iter().flat_map(|(_, value)| find_integers(value));
         let is_kept = |it: &RowChange| (it.ordinal, it.kind) == (change.ordinal, change.kind);
         run.rewriting.is_conflicting
             && change.kind == RowChangeKind::Insert
             && !has_assigned_key(change)
-            && integers.any(|integer| self.known_moves.contains(&integer))
+            && !self.known_moves.is_empty()
             && !run.rewriting.expected_changes.iter().any(is_kept)
     }
 

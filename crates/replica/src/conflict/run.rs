@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
     script::{
-        ChangeSource, ConflictKind, ReadToken, RowChange, RowChangeKind, RowidSource, Script,
+        ChangeSource, ConflictKind, ReadToken, RowChange, RowChangeKind, Script,
         Setting, Statement, tokens::tokenize,
     },
 };
@@ -242,7 +242,7 @@ impl<'a> Planner<'a> {
         moved: &mut MovedRowids,
         vacated: &VacatedKeys,
     ) -> Result<bool> {
-        let (index, is_native) = (run.index, self.original.script.rowids == RowidSource::Native);
+        let (index, is_native) = (run.index, self.original.script.has_provisional_rowids());
         moved.add_statement(run);
         let deviation = Deviation::find(run, moved);
         if run.rewriting.form == Form::Original

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use lazypage_core::{
     Result,
-    script::{RowChangeKind, RowidSource, Statement, TableExpectation, Value},
+    script::{RowChangeKind, Statement, TableExpectation, Value},
     version2::Layout,
 };
 
@@ -248,7 +248,7 @@ pub(super) fn compare_changes(
             row.is_deleted_by_them = true;
             differences.harmless.extend(transition.before.is_some().then_some(row));
         }
-        let is_native = run.original.script.rowids == RowidSource::Native;
+        let is_native = run.original.script.has_provisional_rowids();
         differences.has_other_rows |=
             is_complete && !has_same_rows([&old_rows, &new_rows], is_native);
         let unlisted_rows = RowConflict::new(table, Vec::new(), RowCause::SideEffect);
