@@ -121,6 +121,8 @@ export interface RowConflict extends RowKey {
   isDeletedByMe: boolean;
   isDeletedByThem: boolean;
   isInsertedByThem: boolean;
+  /** The row was deleted, and another has its key. `mine` applies the write to that row. */
+  isReplaced: boolean;
   cause: "assigned" | "side_effect" | "read" | "failed";
   /** `base` is what this device saw, `mine` its latest edit, and `theirs` the current value. */
   columns: { name: string; base: Value; mine: Value; theirs: Value }[];

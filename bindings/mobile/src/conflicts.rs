@@ -32,6 +32,8 @@ pub struct RowConflict {
     pub is_deleted_by_me: bool,
     pub is_deleted_by_them: bool,
     pub is_inserted_by_them: bool,
+    /// Whether the row was deleted, and another has its key. `KeepMine` applies the write to that row.
+    pub is_replaced: bool,
     pub columns: Vec<ColumnConflict>,
 }
 
@@ -75,6 +77,7 @@ impl From<client::WriteConflict> for WriteConflict {
             key: row.key.into_iter().collect(),
             cause: row.cause,
             is_inserted_by_them: row.is_inserted_by_them,
+            is_replaced: row.is_replaced,
             is_deleted_by_me: row.is_deleted_by_me,
             is_deleted_by_them: row.is_deleted_by_them,
             columns: row.columns,

@@ -25,6 +25,7 @@ pub struct RowConflict {
     is_deleted_by_me: bool,
     is_deleted_by_them: bool,
     is_inserted_by_them: bool,
+    is_replaced: bool,
     columns: Vec<Py<ColumnConflict>>,
 }
 
@@ -37,7 +38,7 @@ pub struct ColumnConflict {
 }
 
 implement_repr!(WriteConflict: transaction_id, error, rows, blocked_ids);
-implement_repr!(RowConflict: table, key, cause, is_deleted_by_me, is_deleted_by_them, is_inserted_by_them, columns);
+implement_repr!(RowConflict: table, key, cause, is_deleted_by_me, is_deleted_by_them, is_inserted_by_them, is_replaced, columns);
 implement_repr!(ColumnConflict: name, base, mine, theirs);
 
 pub fn convert_conflict(
@@ -67,6 +68,7 @@ fn convert_row(py: Python<'_>, row: lazypage_client::RowConflict) -> PyResult<Py
         is_deleted_by_me: row.is_deleted_by_me,
         is_deleted_by_them: row.is_deleted_by_them,
         is_inserted_by_them: row.is_inserted_by_them,
+        is_replaced: row.is_replaced,
         columns: row.columns.into_iter().map(convert_column).collect::<PyResult<_>>()?,
     };
     Py::new(py, row)

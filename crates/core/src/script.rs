@@ -109,6 +109,9 @@ pub struct Script {
     /// write. Its other rowids come from `rowids`. Set by recording.
     #[serde(with = "crate::version2::added_in_version4")]
     pub has_native_numbers: bool,
+    /// In a derived script: whether some of its rows may be the effects of a trigger outside the schema.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub has_unknown_triggers: bool,
 }
 
 impl Script {

@@ -12,12 +12,13 @@ mod database;
 mod deviations;
 mod edits;
 mod listing;
+mod parents;
 mod pinning;
 mod reads;
 mod rebase;
 mod recording;
+mod replaced_rows;
 mod resolution;
-mod reuse;
 mod rewrite;
 mod rowids;
 mod run;
@@ -90,6 +91,10 @@ pub struct RowConflict {
     pub is_deleted_by_them: bool,
     /// Whether the row is new to the write: it did not exist, or did not match, on the device.
     pub is_inserted_by_them: bool,
+    /// Whether the row that the device saw was deleted, and another row has its key now.
+    /// [`Resolution::KeepMine`] applies the writes to that row. A listing also sets
+    /// `is_deleted_by_them` and `is_inserted_by_them` for it.
+    pub is_replaced: bool,
     /// The columns that conflict. A row without a key and without columns stands for differences
     /// that are beyond the recorded samples, or that may be on pages which are not resident.
     pub columns: Vec<ColumnConflict>,
@@ -104,6 +109,7 @@ impl RowConflict {
             is_deleted_by_me: false,
             is_deleted_by_them: false,
             is_inserted_by_them: false,
+            is_replaced: false,
             columns: Vec::new(),
         }
     }

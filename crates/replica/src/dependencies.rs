@@ -126,6 +126,16 @@ impl DependencyIndex {
         self.unbounded_entries.remove(&sequence);
     }
 
+    /// Iterates over the entries before `sequence` that wrote `key`, the latest first.
+    pub fn iterate_writers(&self, key: u64, sequence: u64) -> impl Iterator<Item = u64> {
+        self.writers.range((key, 0)..(key, sequence)).rev().map(|((_, writer), _)| *writer)
+    }
+
+    /// Returns the entries whose changes are not known.
+    pub fn get_unbounded_entries(&self) -> &BTreeSet<u64> {
+        &self.unbounded_entries
+    }
+
     /// Returns the visible entries before `sequence` that wrote one of `used_keys`.
     pub fn find_writers(
         &self,

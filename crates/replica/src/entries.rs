@@ -9,7 +9,10 @@ use lazypage_core::{Lsn, TransactionId, script::ScriptAccesses};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryState, OutboxEntry, dependencies::DependencyIndex, entry::is_rowid_collision};
+use crate::{
+    EntryState, OutboxEntry, dependencies::DependencyIndex, entry::is_rowid_collision,
+    row_origins::RemovedCommits,
+};
 
 /// The entries, by [`OutboxEntry::sequence`].
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +26,8 @@ pub(crate) struct Entries {
     /// If set, receives each entry that stops being queued and fails.
     #[serde(skip)]
     pub ended_entries: Option<Vec<OutboxEntry>>,
+    #[serde(skip)]
+    pub removed_commits: RemovedCommits,
 }
 
 #[derive(Default)]
@@ -209,6 +214,7 @@ impl Entries {
         let sequence = self.index.sequences.get(&id).copied();
         if let Some(entry) = sequence.and_then(|sequence| self.entries.remove(&sequence)) {
             self.index.account_entry(&entry, false);
+            self.removed_commits.add_entry(&entry);
             self.version = self.version.wrapping_add(entry.is_live().into());
         }
     }

@@ -29,6 +29,7 @@ mod recent_outcomes;
 mod reclaim;
 mod reply_size;
 mod retry;
+mod row_origins;
 mod rowid_slot;
 mod script_file;
 mod shown_rows;

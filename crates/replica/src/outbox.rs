@@ -11,9 +11,9 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, Lsn, Outcome, Result, TransactionId, bail, error,
+    Error, Outcome, Result, TransactionId, bail, error,
     limits::check_limit,
-    script::{ReuseCheck, Script, ScriptAccesses, ShownRow},
+    script::{Script, ScriptAccesses, ShownRow},
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
 
@@ -25,8 +25,6 @@ use crate::{
 const MAX_ENTRY_COUNT: usize = 250_000;
 /// Large scripts and spilled pages are on disk, and do not count.
 const MAX_OUTBOX_MEMORY_BYTES: u64 = 512 << 20;
-/// Any earlier write is assumed to assign rowids.
-const MAX_SEARCHED_ENTRY_COUNT: usize = 1024;
 
 impl OutboxEntry {
     /// Returns the entry that only makes the servers record a refusal for this id.
@@ -173,7 +171,8 @@ impl ReplicaState {
     ) -> Result<()> {
         let script = entry.new_script.take();
         self.derive_requirements(entry, script.as_deref(), seen_ids);
-        if let Some(script) = script {
+        if let Some(mut script) = script {
+            self.add_write_origins(entry, &mut script);
             if entry.reference.created_lsn.is_none() {
                 entry.origin.queued_at_ms = Some(script.time_ms);
                 entry.origin.instance_id.get_or_insert(self.instance_id);
@@ -244,30 +243,6 @@ impl ReplicaState {
         }
     }
 
-    /// Returns whether a `strict` write is queued, or is the first commit that the snapshot lacks.
-    fn has_live_page_write(&self) -> bool {
-        let entries = &self.ledger.entries;
-        let first_commit = entries.get_index().committed.first();
-        !entries.get_index().with_pages.is_empty()
-            || first_commit
-                .is_some_and(|(_, sequence)| entries.get_entry(*sequence).pages.is_some())
-    }
-
-    /// Returns an LSN after which no live `strict` write assigns a rowid, unless none does at all.
-    fn find_last_assignment_lsn(&self) -> Option<Lsn> {
-        self.has_live_page_write().then_some(())?;
-        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
-        let sequences =
-            index.committed.iter().map(|(_, sequence)| sequence).chain(&index.with_pages);
-        sequences.rev().enumerate().find_map(|(count, sequence)| {
-            let entry = entries.get_entry(*sequence);
-            let has_assignments =
-                entry.pages.as_ref().is_some_and(|it| it.rowid_changes.has_assignments());
-            (has_assignments || count == MAX_SEARCHED_ENTRY_COUNT).then_some(())?;
-            entry.get_applied_lsn().or_else(|| Some(entry.derive_own_snapshot()?.lsn))
-        })
-    }
-
     /// Stores `entry`, which has its sequence, durably and together with `changes`.
     pub(crate) fn store_new_entry(
         &mut self,
@@ -276,12 +251,7 @@ impl ReplicaState {
     ) -> Result<()> {
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
-        if let Some(script) = &mut entry.new_script {
-            if script.reuse_check == ReuseCheck::SinceBase
-                && let Some(lsn) = self.find_last_assignment_lsn()
-            {
-                Arc::make_mut(script).reuse_check = ReuseCheck::AfterOwnAssignments(lsn);
-            }
+        if let Some(script) = &entry.new_script {
             let allocator = &self.ledger.rowid_slot.allocator;
             allocator.advance_past_script(script);
             changes.push(Change::RowidsAllocated(allocator.clone()));

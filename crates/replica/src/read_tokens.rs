@@ -17,7 +17,7 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{OutboxEntry, ReplicaState, ledger::Change};
+use crate::{OutboxEntry, ReplicaState, ledger::Change, row_origins::add_own_write};
 
 /// An older token is no longer on a screen.
 const MAX_SUCCESSOR_COUNT: usize = 256;
@@ -141,6 +141,10 @@ impl ReplicaState {
                     && self.find_entry(successor.id).is_none_or(|it| it.sequence < sequence)
                 {
                     query.statement.expect = Some(successor.expectation.clone());
+                    query
+                        .basis
+                        .iter_mut()
+                        .for_each(|basis| add_own_write(basis, successor.id, None));
                     digest = compute_query_digest(query);
                 }
             }

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lazypage_core::PageSize;
-use lazypage_core::script::{ReusedRowids, RowidAllocator, Script, Statement, Value};
+use lazypage_core::script::{RowidAllocator, Script, Statement, Value};
 use lazypage_script::{
     Connection, ConnectionOptions, ConnectionPool, MemorySource, RunMode, RunOptions, Sandbox,
 };
@@ -178,7 +178,7 @@ fn measure_runner(
 #[inline(never)]
 fn run_pooled(source: &MemorySource, scripts: &[Script], mode: RunMode) -> Result<usize> {
     let (pool, mut allocation_count) = (ConnectionPool::new(), 0);
-    let options = RunOptions { reused_rowids: ReusedRowids::create_empty(), ..mode.into() };
+    let options = RunOptions::from(mode);
     for script in scripts {
         let initial_count = ALLOCATION_COUNT.load(Ordering::Relaxed);
         let execution = pool

@@ -94,6 +94,8 @@ pub struct Accesses {
     pub setting: Option<(Setting, bool)>,
     pub has_select: bool,
     pub has_insert: bool,
+    /// Whether it creates an ordinary or a virtual table.
+    pub creates_table: bool,
     pub drops_table: bool,
     pub changes_schema: bool,
     pub creates_temporary_object: bool,
@@ -235,6 +237,7 @@ impl Accesses {
     fn record_action(&mut self, action: &Action<'_>) {
         let Action { code, first, second, database, context, .. } = *action;
         context.inspect(|context| add_name(&mut self.contexts, context));
+        self.creates_table |= matches!(code, SQLITE_CREATE_TABLE | SQLITE_CREATE_VTABLE);
         self.creates_temporary_object |= creates_temporary_object(action);
         match code {
             SQLITE_DROP_TABLE | SQLITE_DROP_VTABLE => {

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lazypage_core::script::write_set::find_long_integers;
-use lazypage_core::script::{
-    Conflict, ConflictKind, ReuseCheck, ReusedRowids, RowidChanges, Script, is_placeholder,
-};
+use lazypage_core::script::{Conflict, ConflictKind, RowFate, Script, is_placeholder};
 use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
-use crate::assignment_history::AssignmentHistory;
 use crate::authorizer::{Accesses, check_table_permission};
 use crate::comparison::{ComparedRowids, Comparison, TableDigest};
 use crate::effects::EffectTracker;
+use crate::identity::RowIdentities;
+use crate::keys::KeyRecorder;
 use crate::parents::ParentRowids;
 use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
@@ -123,16 +122,15 @@ pub struct ChangeTracker {
     /// `None` ignores all changes.
     pub statement: Option<TrackedStatement>,
     pub rowids: RowidAssigner,
-    pub rowid_changes: RowidChanges,
-    pub assignment_history: AssignmentHistory,
+    /// Set if the changes can be committed.
+    pub keys: Option<KeyRecorder>,
     pub effects: Option<EffectTracker>,
     /// Set in the recording modes.
     pub recorder: Option<WriteSetRecorder>,
     /// Set for a write that release 0.1.0 recorded.
     pub version1: Option<Version1Comparison>,
     pub permissions: Option<TablePermissions>,
-    pub reused_rowids: ReusedRowids,
-    pub reuse_check: ReuseCheck,
+    pub identities: RowIdentities,
     pub keeps_large_samples: bool,
     refuses_placeholders: bool,
     /// Whether this run is the one that commits.
@@ -142,14 +140,16 @@ pub struct ChangeTracker {
 impl ChangeTracker {
     pub fn new(script: &Script, options: &RunOptions) -> Self {
         let rowids = RowidAssigner::new(script, options);
+        let lists_keys = options.is_strict || options.mode == RunMode::Verify || rowids.is_native();
         Self {
             statement: None,
             is_commit: options.mode == RunMode::Verify,
             keeps_large_samples: options.keep_large_samples,
-            refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
+            refuses_placeholders: options.mode == RunMode::RecordChecked
+                && !options.is_strict
+                && !rowids.is_native(),
             rowids,
-            rowid_changes: RowidChanges::create_empty(),
-            assignment_history: AssignmentHistory::default(),
+            keys: lists_keys.then(KeyRecorder::default),
             effects: EffectTracker::new(script, options),
             recorder: options
                 .mode
@@ -158,15 +158,7 @@ impl ChangeTracker {
             version1: Version1Comparison::from_script(script)
                 .filter(|_| options.mode != RunMode::Plain),
             permissions: options.table_permissions.clone(),
-            reused_rowids: match options.mode {
-                RunMode::Verify => options.reused_rowids.select_for_check(script.reuse_check),
-                _ => ReusedRowids::create_empty(),
-            },
-            reuse_check: if options.mode == RunMode::Verify {
-                script.reuse_check
-            } else {
-                ReuseCheck::SinceBase
-            },
+            identities: RowIdentities::new(script, options),
         }
     }
 
@@ -196,10 +188,7 @@ impl ChangeTracker {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
-        // The later writes of a script's own device cannot tell its assignments from another's.
-        if !self.is_commit {
-            self.rowid_changes.add_assignment(&table.name, rowid);
-        }
+        self.keys.iter_mut().for_each(|keys| keys.add_native_rowid(root_page, rowid));
         self.effects.iter_mut().for_each(|effects| effects.add_native_rowid(root_page, rowid));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
             recorder.add_native_rowid(root_page, rowid, self.version1.is_some());
@@ -218,10 +207,14 @@ impl ChangeTracker {
         statement.schema.tables_by_storage.get(storage_name).cloned()
     }
 
-    /// Returns whether the row that the device saw with `rowid` is gone, whatever its successor holds.
-    pub fn is_reassigned(&self, table: &Table, rowid: i64) -> bool {
-        self.reused_rowids.is_reassigned(&table.name, rowid)
-            && !self.rowid_changes.may_have_inserted(&table.name, rowid)
+    /// Adds `event` to the key list. `is_allocated` is true if its new rowid is from [`Self::rowids`].
+    fn record_keys(&mut self, event: &RowEvent<'_>, is_allocated: bool) {
+        let [old_rowid, new_rowid] =
+            [&event.old, &event.new].map(|image| Some(image.as_ref()?.rowid));
+        if let Some(rowid) = new_rowid.filter(|_| event.table.has_rowid && old_rowid != new_rowid) {
+            self.identities.add_own_row(&event.table.name, rowid);
+        }
+        self.keys.iter_mut().for_each(|keys| keys.add_change(event, is_allocated));
     }
 
     /// Returns whether [`RowImage::values`] must be filled in.
@@ -247,33 +240,17 @@ impl ChangeTracker {
                 if new_rowid.is_some() { TableAction::Update } else { TableAction::Delete };
             check_table_permission(self.permissions.as_ref(), action, &table.name)?;
         }
-        let is_checked = statement.comparison.is_some();
-        let refuses_listed = event.is_direct
-            && matches!(
-                self.reuse_check,
-                ReuseCheck::RefuseListed | ReuseCheck::RefuseListedSince(_)
-            );
-        let is_refused = |rowid| {
-            (refuses_listed && self.reused_rowids.is_listed(&table.name, rowid))
-                || (is_checked && self.is_reassigned(table, rowid))
-        };
-        if table.is_ordinary() && table.key_column_count == 0 && old_rowid.is_some_and(is_refused) {
+        // An index that triggers maintain follows the rows that it is derived from.
+        let is_checked = statement.comparison.is_some()
+            && (table.is_ordinary() || (is_direct_virtual_update && table.name == table.owner));
+        if is_checked && self.changes_replaced_row(&event) {
             let table = Some(table.name.clone());
             return Err(
                 Conflict { kind: ConflictKind::RowsChanged, table, ..Conflict::default() }.into()
             );
         }
         let candidate = new_rowid.and_then(|rowid| self.rowids.find_candidate(table, rowid));
-        if table.has_rowid && old_rowid != new_rowid {
-            old_rowid.inspect(|rowid| self.rowid_changes.add_delete(&table.name, *rowid));
-            match (new_rowid, candidate) {
-                (Some(rowid), Some(true)) => {
-                    self.rowid_changes.add_reserved_insert(&table.name, rowid)
-                }
-                (Some(rowid), _) => self.rowid_changes.add_insert(&table.name, rowid),
-                (None, _) => {}
-            }
-        }
+        self.record_keys(&event, candidate.is_some());
         self.version1.iter_mut().for_each(|comparison| comparison.add_change(&event));
         if let Some(index) = table.version_column.filter(|_| self.needs_values()) {
             // The new version differs on the server. Under a trigger, the old one adds nothing to
@@ -291,7 +268,7 @@ impl ChangeTracker {
         }
         if let Some(statement) = self.statement.as_mut().filter(|it| it.comparison.is_some())
             && (self.recorder.is_some()
-                || !self.reused_rowids.is_empty()
+                || !self.identities.are_all_kept()
                 || (self.is_commit && statement.schema.has_sequential_table))
         {
             statement.parents.add_change(&event);
@@ -361,6 +338,14 @@ impl ChangeTracker {
 
     /// Adds `event` to the digest of its table, if the statement has digests.
     fn compare_change(&mut self, event: &RowEvent<'_>) -> Result<()> {
+        let is_reused = |old: &RowImage<'_>| {
+            !event.table.is_identified_by_key(&old.values)
+                && self.get_fate(&event.table.name, old.rowid) != RowFate::Kept
+        };
+        let is_reused =
+            self.statement.as_ref().is_some_and(|statement| statement.comparison.is_some())
+                && event.new.is_some()
+                && event.old.as_ref().is_some_and(is_reused);
         let Some(TrackedStatement {
             comparison: Some(comparison), digests, schema, accesses, ..
         }) = &mut self.statement
@@ -386,8 +371,6 @@ impl ChangeTracker {
                 );
             }
         }
-        let is_reused = event.new.is_some()
-            && matches!(old, ValueRef::Integer(rowid) if self.reused_rowids.contains(&table.name, rowid));
         let index = digests.iter().position(|digest| Rc::ptr_eq(&digest.table, table));
         let index = index.unwrap_or_else(|| {
             digests.push(TableDigest::new(table.clone(), comparison, accesses.may_revisit_rows()));

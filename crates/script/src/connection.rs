@@ -146,7 +146,7 @@ impl<S: PageSource + 'static> Connection<S> {
         explains_conflicts: bool,
         kept_rowids: &KeptRowids,
     ) -> Result<Execution> {
-        self.run_in_environment(|connection| {
+        let run_statements = |connection: &mut Self| {
             let mut transaction =
                 connection.start_transaction(script, options, explains_conflicts)?;
             if let Some(effects) =
@@ -173,18 +173,25 @@ impl<S: PageSource + 'static> Connection<S> {
             let last_rows = results.pop().unwrap_or_default();
             execution.rows = Rows { last_insert_rowid, sequential_rowids, effects, ..last_rows };
             Ok(Execution { earlier_rows: results, ..execution })
+        };
+        self.run_in_environment(|connection| {
+            run_statements(connection).map_err(|mut error: Error| {
+                if let Some(conflict) = &mut error.conflict
+                    && options.mode == RunMode::Verify
+                {
+                    conflict.stable_schema_cookie = connection.find_stable_schema_cookie();
+                }
+                error
+            })
         })
-        .map_err(|mut error| {
-            if let Some(conflict) =
-                error.conflict.as_mut().filter(|_| options.mode == RunMode::Verify)
-            {
-                conflict.reused_rowids =
-                    options.reused_rowids.select_for_check(script.reuse_check).abbreviate();
-                conflict.reused_rowids.schema_cookie =
-                    self.get_database().get_stored_schema_cookie();
-            }
-            error
-        })
+    }
+
+    /// Returns the value for [`Conflict::stable_schema_cookie`], in the transaction that has failed.
+    fn find_stable_schema_cookie(&mut self) -> Option<u32> {
+        let tracker = self.session.handle.callbacks.tracker.take();
+        let is_stable = tracker.identities.are_all_kept()
+            || tracker.identities.keeps_hidden_rowids(&*self.session.load_schema().ok()?);
+        self.get_database().get_stored_schema_cookie().filter(|_| is_stable)
     }
 
     /// Begins an interactive transaction with the settings of `script`, and runs its statements.

@@ -3,7 +3,6 @@
 //! A [`Connection`] never writes to its source: a transaction ends in an [`Execution`] that holds
 //! the changed pages. `docs/write-modes.md` describes what the [`RunMode`]s guarantee.
 
-mod assignment_history;
 mod authorizer;
 mod budget;
 mod catalog;
@@ -12,12 +11,15 @@ mod comparison;
 mod connection;
 mod digest;
 mod effects;
+mod identity;
+mod keys;
 mod lexer;
 mod options;
 mod overlay;
 mod parents;
 mod pool;
 mod random_keys;
+mod returned_rows;
 mod rowids;
 mod schema;
 mod session;
@@ -46,3 +48,4 @@ pub use random_keys::UnclassifiedValues;
 pub use sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};
 pub use sqlite::get_sqlite_version;
 pub use time_zone::{capture_time_zone, read_system_transitions};
+pub use write_set::list_relied_keys;

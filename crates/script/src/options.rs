@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lazypage_core::script::{
-    KeyList, ReadToken, ReusedRowids, RowFates, RowidAllocator, RowidChanges, Rows, Script,
-    Settings, ShownRow,
+    KeyList, ReadToken, RowFates, RowidAllocator, Rows, Script, Settings, ShownRow,
 };
 use lazypage_core::{Error, ErrorKind, TablePermissions, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
@@ -155,8 +154,6 @@ pub struct RunOptions {
     /// Reserves rowids as the script needs them. Set it only before the write is queued.
     #[serde(skip)]
     pub rowid_allocator: Option<RowidAllocator>,
-    /// In `Verify` mode, an UPDATE of one of these rows compares the whole row.
-    pub reused_rowids: ReusedRowids,
     /// In `Verify` mode: what has become of the rows of the script's view.
     pub row_fates: RowFates,
     /// Replaces the limits of a sandboxed connection for this transaction.
@@ -197,8 +194,6 @@ pub struct Execution {
     pub read_token: Option<ReadToken>,
     /// The settings and counters after the last statement.
     pub settings: Settings,
-    /// Must be committed together with `changes`.
-    pub rowid_changes: RowidChanges,
     /// Must be committed together with `changes`.
     pub keys: KeyList,
     /// In the two recording modes: the rows that a later write can name.

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use lazypage_core::script::{
     ColumnTag, Conflict, ConflictKind, Expectation, ParentExpectation, Parents, ResultExpectation,
-    Value,
+    RowFate, Value,
 };
 use lazypage_core::{ErrorKind, Result};
 
@@ -128,12 +128,12 @@ impl ParentRowids {
         session: &Session,
         schema: &'a Schema,
     ) -> Option<&'a Rc<Table>> {
-        let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+        let tracker = session.handle.callbacks.tracker.borrow();
         self.direct_rows.iter().find_map(|(root_page, rowid)| {
             schema
                 .tables_by_root
                 .get(root_page)
-                .filter(|it| reused_rowids.contains(&it.name, *rowid))
+                .filter(|table| tracker.get_fate(&table.name, *rowid) != RowFate::Kept)
         })
     }
 
@@ -152,9 +152,9 @@ impl ParentRowids {
     }
 }
 
-/// Returns whether one of `rowids` may name another row than on the device. This transaction can
-/// give the number of a deleted row to one of its own in a sequential table, also later on.
-fn has_reuse(
+/// Returns whether this transaction may give one of `rowids`, whose row is deleted, to a row of its
+/// own in a sequential table, also later on.
+fn may_reuse_number(
     session: &Session,
     schema: &Schema,
     table: &Table,
@@ -162,8 +162,7 @@ fn has_reuse(
 ) -> Result<bool> {
     let tracker = session.handle.callbacks.tracker.borrow();
     for &rowid in rowids {
-        if tracker.reused_rowids.contains(&table.name, rowid)
-            || tracker.rowids.find_sequential_ordinal(table, rowid).is_some()
+        if tracker.rowids.find_sequential_ordinal(table, rowid).is_some()
             || (schema.has_sequential_table
                 && session.handle.find_stored_row(table.root_page, rowid, 0)?.is_none())
         {
@@ -212,16 +211,23 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
         // One column can reference several tables.
         let candidates = expected_parents.iter().filter(|parent| parent.reference.0 == tag);
         let expected = candidates.max_by_key(|parent| parent.table == table.name);
-        // The foreign key is newer than the recording, or release 0.2.0 omitted it.
-        if expected.is_none() && is_listed_completely {
-            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
-            if rowids.iter().any(|rowid| reused_rowids.contains_ordinary_row(&table.name, *rowid)) {
+        let tracker = session.handle.callbacks.tracker.borrow();
+        let fates = rowids.iter().map(|rowid| tracker.get_fate(&table.name, *rowid));
+        let lost_fates = Vec::from_iter(fates.filter(|fate| *fate != RowFate::Kept));
+        drop(tracker);
+        // The foreign key is newer than the recording, or a partial run or release 0.2.0 omitted it.
+        if expected.is_none() && step.expected.is_some() && (is_listed_completely || !is_recording)
+        {
+            if !lost_fates.is_empty() {
                 return Ok(Err(create_conflict(table, None)));
             }
             continue;
         }
         let expected_rows = expected.and_then(|parent| parent.rows.as_ref());
         if is_recording {
+            if let Some(recorder) = &mut session.handle.callbacks.tracker.borrow_mut().recorder {
+                rowids.iter().for_each(|rowid| recorder.add_relied_row(table, *rowid));
+            }
             let (reference, name) = (ColumnTag(tag), table.name.clone());
             parents.push(match expected.filter(|_| expected_rows.is_some()) {
                 Some(expected) => ParentExpectation { table: name, ..expected.clone() },
@@ -233,27 +239,19 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
                     ParentExpectation { reference, table: name, rows, column_digests }
                 }
             });
-        } else if expected.is_none() && step.expected.is_some() {
-            // A partial expectation commits without a recording only on the device's own snapshot.
-            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
-            if rowids.iter().any(|rowid| reused_rowids.contains(&table.name, *rowid)) {
-                return Ok(Err(create_conflict(table, None)));
-            }
-        } else if has_reuse(session, &schema, table, rowids)? {
+        } else if !lost_fates.is_empty() || may_reuse_number(session, &schema, table, rowids)? {
             let (rows, columns) =
                 digest_parents(session, table, rowids, expected_rows, false)?.unzip();
             let is_equal = rows
                 .as_ref()
                 .zip(expected_rows)
                 .is_some_and(|(it, other)| it.digest == other.digest);
-            let tracker = session.handle.callbacks.tracker.borrow();
-            let is_reassigned = rowids.iter().any(|rowid| tracker.is_reassigned(table, *rowid));
-            let is_migrated =
-                !rowids.iter().any(|rowid| tracker.reused_rowids.is_listed(&table.name, *rowid))
-                    && expected
-                        .zip(columns)
-                        .is_some_and(|(expected, found)| differs_only_in_layout(expected, found));
-            if is_reassigned || !(is_equal || is_migrated) {
+            let is_replaced = lost_fates.iter().any(|fate| matches!(fate, RowFate::Replaced(_)));
+            let is_migrated = lost_fates.iter().all(|fate| *fate == RowFate::Rewritten)
+                && expected
+                    .zip(columns)
+                    .is_some_and(|(expected, found)| differs_only_in_layout(expected, found));
+            if is_replaced || !(is_equal || is_migrated) {
                 return Ok(Err(create_conflict(table, rows)));
             }
         }

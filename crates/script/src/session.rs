@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use lazypage_core::Result;
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{ColumnTag, Setting, Settings, Value};
 
 use crate::authorizer::Accesses;
@@ -30,6 +31,8 @@ pub struct PreparedStatement {
     pub column_tags: Vec<ColumnTag>,
     /// The table that each column is read from.
     pub origin_tags: Vec<ColumnTag>,
+    /// The index of each column that is a rowid, with the root page of its table.
+    pub rowid_columns: Vec<(usize, u32)>,
     pub accesses: Rc<Accesses>,
     pub verb: Verb,
     /// Whether it, or a view that it reads, has ORDER BY.
@@ -103,9 +106,10 @@ impl Session {
 
     /// Calls `operation` with the authorizer suspended.
     pub fn run_unauthorized<T>(&self, operation: impl FnOnce(&Handle) -> T) -> T {
-        self.handle.callbacks.authorizer.borrow_mut().is_suspended = true;
+        let authorizer = &self.handle.callbacks.authorizer;
+        let was_suspended = std::mem::replace(&mut authorizer.borrow_mut().is_suspended, true);
         let result = operation(&self.handle);
-        self.handle.callbacks.authorizer.borrow_mut().is_suspended = false;
+        authorizer.borrow_mut().is_suspended = was_suspended;
         result
     }
 
@@ -264,9 +268,19 @@ impl Session {
         let is_write = !compiled.is_read_only
             && !verb.is_transaction_control()
             && (verb != Verb::Pragma || may_write(sql));
+        let origins = compiled.list_column_origins();
+        let rowid_columns = origins.iter().enumerate().filter_map(|(index, origin)| {
+            let (table, column) = origin.as_ref()?;
+            Some((index, self.handle.find_rowid_root(table, column)?))
+        });
+        // SQLite reports the origins of only one SELECT of a UNION.
+        let has_union = |sql: &str| tokenize(sql).any(|token| token.is_keyword("UNION"));
+        let has_one_origin = !has_union(sql) && !views.iter().any(|sql| has_union(sql));
         let statement = Rc::new(PreparedStatement {
+            rowid_columns: rowid_columns.filter(|_| has_one_origin).collect(),
             column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
-            origin_tags: (compiled.list_column_origins().iter())
+            origin_tags: origins
+                .iter()
                 .map(|origin| ColumnTag::from_name(origin.as_ref().map_or("", |it| &it.0)))
                 .collect(),
             compiled,

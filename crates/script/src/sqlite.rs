@@ -2,6 +2,7 @@
 
 pub mod allocator;
 mod callbacks;
+mod current_rows;
 mod ffi;
 pub mod functions;
 mod hooks;

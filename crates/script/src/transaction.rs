@@ -13,6 +13,7 @@ use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use crate::changes::ChangeTracker;
 use crate::effects::EffectTracker;
+use crate::keys::KeyRecorder;
 use crate::session::Session;
 use crate::time_zone::LocalTime;
 use crate::variables::Variables;
@@ -184,8 +185,7 @@ impl Transaction {
             script: self.recorded_script,
             read_token: self.read_token.filter(|_| !self.is_write),
             settings,
-            rowid_changes: tracker.rowid_changes,
-            keys: Default::default(),
+            keys: tracker.keys.map(KeyRecorder::into_list).unwrap_or_default(),
             shown_rows: tracked.shown_rows,
             unclassified_values: tracked.unclassified_values,
             kept_rowids: tracked.kept_rowids,
@@ -232,7 +232,7 @@ impl Transaction {
         self.has_pending_work = false;
         let tracker = &mut *session.handle.callbacks.tracker.borrow_mut();
         tracker.rowids.sequential_names = None;
-        tracker.assignment_history.end_transaction(&mut tracker.rowid_changes, is_commit);
+        tracker.keys.iter_mut().for_each(|keys| keys.end_transaction(is_commit));
         tracker.recorder.iter_mut().for_each(|it| it.row_changes.end_transaction(is_commit));
     }
 
@@ -262,6 +262,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         seed: script.seed,
         settings: script.settings,
         reuse_check: script.reuse_check,
+        has_unknown_triggers: script.has_unknown_triggers,
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
         basis: script.basis.clone(),

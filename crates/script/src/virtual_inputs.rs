@@ -120,7 +120,7 @@ pub fn digest_full_text_inputs(
         let is_reused = inputs
             .versioned_rowids
             .iter()
-            .any(|it| tracker.reused_rowids.contains(&sizes_name, *it));
+            .any(|rowid| tracker.identities.may_be_lost(&sizes_name, *rowid));
         expectations.push(TableExpectation {
             table,
             digest: if is_unverified { version } else { 0 },

@@ -5,10 +5,10 @@ mod row_changes;
 use std::collections::HashMap;
 
 use lazypage_core::script::write_set::{
-    VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key, compute_rowid_key,
-    find_rowid_keys, sort_keys,
+    ReliedKeys, VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key,
+    compute_rowid_key, find_rowid_keys, sort_keys,
 };
-use lazypage_core::script::{AssignedRowid, Value, WriteSet};
+use lazypage_core::script::{AssignedRowid, TableRowids, Value, WriteSet};
 use row_changes::RowChangeRecorder;
 pub use row_changes::Target;
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,8 +60,30 @@ fn compute_parent_key(table_key: u64, value_key: u64) -> u64 {
     ValueRef::Blob(&value_key.to_le_bytes()).compute_hash(table_key)
 }
 
+/// Adds the row of `table` that has `rowid` to `keys`. Returns whether there is room for further rows.
+fn add_relied_row(keys: &mut ReliedKeys, table: &str, rowid: i64) -> bool {
+    let table_key = compute_table_key(table);
+    let has_room = keys.row_keys.len() < MAX_KEYED_CHANGE_COUNT;
+    keys.row_keys.extend(has_room.then(|| ValueRef::Integer(rowid).compute_hash(table_key)));
+    let table_key = if has_room { table_key } else { compute_any_row_key(table_key) };
+    if !keys.table_keys.contains(&table_key) {
+        keys.table_keys.push(table_key);
+    }
+    has_room
+}
+
+/// Returns the keys of the rows `rowids`.
+pub fn list_relied_keys(rowids: &TableRowids) -> ReliedKeys {
+    let mut keys = ReliedKeys::default();
+    for (table, set) in rowids {
+        set.iter_ranges().flatten().all(|rowid| add_relied_row(&mut keys, table, rowid));
+    }
+    keys
+}
+
 #[derive(Default)]
 pub struct WriteSetRecorder {
+    relied_keys: ReliedKeys,
     written_keys: Vec<u64>,
     used_keys: Vec<u64>,
     /// By table key.
@@ -112,6 +134,11 @@ impl WriteSetRecorder {
         self.native_rowids.insert(root_page, rowid);
     }
 
+    /// Notes that the write means the row of `table` that has `rowid` now.
+    pub fn add_relied_row(&mut self, table: &Table, rowid: i64) {
+        add_relied_row(&mut self.relied_keys, &table.owner, rowid);
+    }
+
     /// `allocated_rowid` is the new rowid, if it is from the script's allocator.
     pub fn add_change(&mut self, event: &RowEvent<'_>, allocated_rowid: Option<AssignedRowid>) {
         let table_key = compute_table_key(&event.table.owner);
@@ -125,6 +152,11 @@ impl WriteSetRecorder {
         if *count < MAX_KEYED_CHANGE_COUNT {
             self.add_row_keys(event, table_key);
             self.add_value_keys(event, table_key, allocated_rowid.is_some());
+        }
+        if let Some(old) = &event.old
+            && !event.table.is_identified_by_key(&old.values)
+        {
+            self.add_relied_row(event.table, old.rowid);
         }
         let inserted = event.new.as_ref().filter(|_| event.old.is_none());
         let native_rowid = inserted.and_then(|new| {
@@ -200,7 +232,8 @@ impl WriteSetRecorder {
         }
         self.used_keys.extend(self.table_keys.into_iter().chain([VOLUME_KEY]));
         self.written_keys.extend(reserved_keys);
-        let (row_changes, details) = self.row_changes.into_lists();
+        let (row_changes, mut details) = self.row_changes.into_lists();
+        details.relied_keys = self.relied_keys;
         let is_complete = details.statements.iter().all(|it| it.has_primary_changes);
         WriteSet {
             written_keys: sort_keys(self.written_keys),

@@ -22,7 +22,8 @@ for name, prefix in [
     replica = cluster.open_resident_replica(volume)
     replica.set_offline(True)
     replica.execute(prefix + INSERT_SQL, mode="strict")
-    replica.execute("UPDATE tag SET name = 'd' WHERE id = 3", mode="strict")
+    [(tag_id,)] = replica.query("SELECT tag_id FROM link").rows
+    replica.execute(f"UPDATE tag SET name = 'd' WHERE id = {tag_id}", mode="strict")
     with cluster.open_replica(volume) as other_replica:
         other_replica.execute("DELETE FROM tag WHERE id = 1")
     for _ in range(MAX_RECOVERY_ROUND_COUNT):

@@ -43,7 +43,7 @@ check_result("report in a later write", rows == [("them",)], rows)
 
 for name, key, rival_job_sql, expected_owners in [
     ("control: key without the rowid", "'summary'", JOB_SQL, ["them", "me"]),
-    ("control: rowid has not moved", "'job:' || max(last_insert_rowid(), 1)", "SELECT 1", ["me"]),
+    ("control: rowid has not moved", "'job:' || 1", "SELECT 1", ["me"]),
 ]:
     report_sql = f"INSERT INTO report VALUES ({key}, 'a', '{{0}}')"
     edits, rival_sql = [f"{JOB_SQL}; {report_sql}".format("me")], f"{rival_job_sql}; {report_sql}"

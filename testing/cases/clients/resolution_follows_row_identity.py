@@ -13,6 +13,7 @@ EDIT_SQL, RIVAL_EDIT_SQL = "UPDATE t SET a = 2 WHERE id = 1", "UPDATE t SET a = 
 RENAME_SQL, DELETE_SQL = "UPDATE t SET id = 3 WHERE id = 1", "DELETE FROM t WHERE id = 1"
 INSERT_SQL, REPLACE_SQL = "INSERT INTO t VALUES (1, 5, 5)", "REPLACE INTO t VALUES (1, 5, 5)"
 RIVAL_REPLACE_SQL = "REPLACE INTO t VALUES (1, 9, 0)"
+RIVAL_REUSE_SQL = "DELETE FROM t; INSERT INTO t(a, b) VALUES (9, 0)"
 REUSE_SQL = f"{EDIT_SQL}; {RENAME_SQL}; {INSERT_SQL}; {EDIT_SQL}"
 RETURN_SQL = f"{EDIT_SQL}; {RENAME_SQL}; UPDATE t SET id = 1; UPDATE t SET a = 4, b = 4"
 NEW_ROW_SQL = "INSERT INTO t VALUES (2, 5, 5)"
@@ -27,8 +28,10 @@ for name, edits, rival_sql, choice, expected in [
     ("deleted row", [EDIT_SQL, REPLACE_SQL, EDIT_SQL], DELETE_SQL, "theirs", []),
     ("deleted row", [EDIT_SQL, REPLACE_SQL, EDIT_SQL], DELETE_SQL, "mine", [(1, 2, 5)]),
     ("edited row", [REPLACE_SQL], RIVAL_EDIT_SQL, "theirs", [(1, 9, 5)]),
-    ("replaced row", [REPLACE_SQL], RIVAL_REPLACE_SQL, "theirs", [(1, 9, 0)]),
-    ("replaced row", [REPLACE_SQL], RIVAL_REPLACE_SQL, "mine", [(1, 5, 5)]),
+    ("replaced row", [REPLACE_SQL], RIVAL_REUSE_SQL, "theirs", [(1, 9, 0)]),
+    ("replaced row", [REPLACE_SQL], RIVAL_REUSE_SQL, "mine", [(1, 5, 5)]),
+    ("rewritten row", [REPLACE_SQL], RIVAL_REPLACE_SQL, "theirs", [(1, 9, 5)]),
+    ("rewritten row", [REPLACE_SQL], RIVAL_REPLACE_SQL, "mine", [(1, 5, 5)]),
     ("equal keys", [NEW_ROW_SQL], NEW_ROW_SQL.replace("5", "9"), "mine", [(1, 0, 0), (2, 5, 5)]),
 ]:
     for mode in ("checked", "strict"):

@@ -1,6 +1,7 @@
 """Input: a device queues an edit of the last row of each of three tables. Another device replaces
 those rows by equal ones with the same rowids, and reassigns 99 further rowids in each table.
-Expected: (P8.2, W19) each conflict lists its row as deleted, and `mine` changes no new row.
+Expected: (P8.2, W19) each conflict lists its row as replaced. An application that keeps `mine`
+for all other rows changes no new row.
 Fault: a conflict reports only 256 reassignments, so `mine` edits the new row of one table.
 """
 
@@ -23,7 +24,8 @@ for name, commit_count in (("control: 30 reassignments", 10), ("300 reassignment
     for table, device in devices.items():
         is_refused = bool(upload_outbox(device))
         for conflict in device.list_conflicts():
-            capture_error(device.resolve_conflict, conflict, "mine")
+            is_replaced = any(row.is_replaced for row in conflict.rows)
+            capture_error(device.resolve_conflict, conflict, "theirs" if is_replaced else "mine")
         device.sync()
         rows = cluster.read_committed_rows(volume, f"SELECT status FROM {table} WHERE id = 1")
         check_result(f"{name}, {table}", rows == [("open",)], f"{is_refused=}, {rows=}")

@@ -1,7 +1,7 @@
 """Input: an offline device edits job 2. Another device reuses its rowid, and then stores the original
 row under that id again, through the extension.
-Expected: (P8.2, K398) the edit commits, as it does if a `strict` write stores that row.
-Fault: it is refused, because the extension's commit lists no insert that would erase the reassignment.
+Expected: (P8.2, K398) the edit is refused, since no commit shows that the new row is the old one. The
+conflict lists the row as replaced, and `mine` applies the edit to it.
 """
 
 from support import Cluster, check_result, connect_extension, exit_with_status, upload_outbox
@@ -21,6 +21,13 @@ for name in ("control: strict", "extension"):
             connect_extension(volume, cluster.create_path()).execute(sql)
         else:
             other_device.execute(sql, mode="strict")
+    assert upload_outbox(device)
+    (conflict,) = device.list_conflicts()
+    check_result(
+        f"{name}: listed", [row.is_replaced for row in conflict.rows] == [True], conflict.rows
+    )
+    device.resolve_conflict(conflict, "mine")
     refusals = upload_outbox(device)
-    check_result(name, not refusals, refusals)
+    rows = cluster.read_committed_rows(volume, "SELECT name FROM job WHERE status = 'done'")
+    check_result(f"{name}: mine", rows == [("b",)] and not refusals, (rows, refusals))
 exit_with_status()

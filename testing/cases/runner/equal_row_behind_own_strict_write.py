@@ -21,12 +21,13 @@ for name, strict_sql, concurrent_sql, expected in (
     device = cluster.open_resident_replica(volume)
     device.set_offline(True)
     device.execute(strict_sql, mode="strict")
-    device.execute("UPDATE job SET status = 'done' WHERE id = 2")
+    [(job_id,)] = device.query("SELECT max(id) FROM job").rows
+    device.execute(f"UPDATE job SET status = 'done' WHERE id = {job_id}")
     if concurrent_sql:
         cluster.open_replica(volume).execute(concurrent_sql)
     if upload_outbox(device):
         capture_error(device.retry_write, device.list_outbox()[0].transaction_id)
     refusals = upload_outbox(device)
-    rows = cluster.read_committed_rows(volume, "SELECT status FROM job WHERE id = 2")
+    rows = cluster.read_committed_rows(volume, f"SELECT status FROM job WHERE id = {job_id}")
     check_result(name, rows == [(expected,)], f"{rows=}, {refusals=}")
 exit_with_status()

@@ -20,12 +20,8 @@ REBUILD_STEPS = [
     "INSERT INTO job(name, status) SELECT name, status FROM old_job",
     "DROP TABLE old_job",
 ]
-DELETE_SQL = "DELETE FROM job WHERE rowid = 2"
-REUSE_STEPS = [DELETE_SQL, "INSERT INTO job VALUES ('c', 'open')"]
-UNDO_STEPS = [DELETE_SQL, "INSERT INTO job(rowid, name, status) VALUES (2, 'b', 'open')"]
 CASES: list[tuple[str, list[str], list[str]]] = [
     ("control: rebuild", [], REBUILD_STEPS),
-    ("control: undo", [], REUSE_STEPS + UNDO_STEPS),
     ("rebuild after VACUUM", ["VACUUM"], REBUILD_STEPS),
     (
         "rollback after the rename",

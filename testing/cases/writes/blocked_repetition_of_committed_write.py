@@ -1,5 +1,5 @@
-"""Input: a payment of 2 commits under a supplied id, from another replica. This replica has shown the
-rowid 2 without committing it. It repeats the payment offline, and follows the error's advice.
+"""Input: a payment commits under a supplied id, from another replica. This replica has shown its
+amount as a rowid, without committing it. It repeats the payment offline, and follows the error's advice.
 Expected: (P7.3, C9, K324) the payment is applied once, and a later write with that rowid is still blocked.
 Fault: `Blocked`, with the advice to submit a new write, which pays twice.
 """
@@ -12,21 +12,22 @@ SETUP_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, priority); CREATE TABLE pa
 INSERT_SQL = "INSERT INTO job(priority) VALUES (0)"
 
 cluster = Cluster("--shards", 1)
-for name, amount, syncs_before_delete in (
-    ("control: another number", 5, True),
-    ("the void rowid", 2, True),
-    ("the void rowid, and a queued DELETE", 2, False),
+for name, offset, syncs_before_delete in (
+    ("control: another number", 1000, True),
+    ("the void rowid", 0, True),
+    ("the void rowid, and a queued DELETE", 0, False),
 ):
     volume = cluster.create_volume(SETUP_SQL)
     insert_id, payment_id = str(uuid.uuid4()), str(uuid.uuid4())
-    payment_sql = f"INSERT INTO payment VALUES ({amount})"
     other_device = cluster.open_replica(volume)
     other_device.execute(INSERT_SQL, transaction_id=insert_id)
-    other_device.execute(payment_sql, transaction_id=payment_id)
     device = cluster.open_resident_replica(volume)
     device.set_offline(True)
     device.execute(INSERT_SQL, mode="strict", transaction_id=insert_id)
-    other_device.execute("INSERT INTO job VALUES (2, 7)")
+    [(shown_id,)] = device.query("SELECT max(id) FROM job").rows
+    payment_sql = f"INSERT INTO payment VALUES ({shown_id + offset})"
+    other_device.execute(payment_sql, transaction_id=payment_id)
+    other_device.execute(f"INSERT INTO job VALUES ({shown_id}, 7)")
     assert not upload_outbox(device)
     device.query("PRAGMA integrity_check")
     device.set_offline(True)
@@ -35,10 +36,10 @@ for name, amount, syncs_before_delete in (
         device.execute(payment_sql)
     if syncs_before_delete:
         assert not upload_outbox(device)
-    capture_error(device.execute, "DELETE FROM job WHERE id = 2")
+    capture_error(device.execute, f"DELETE FROM job WHERE id = {shown_id}")
     upload_outbox(device)
     rows = cluster.read_committed_rows(volume, "SELECT amount FROM payment")
     check_result(name, len(rows) == 1, f"{rows=}, {error=}")
     rows = cluster.read_committed_rows(volume, "SELECT id FROM job")
-    check_result(f"{name}: the other device's row", rows == [(1,), (2,)], rows)
+    check_result(f"{name}: the other device's row", rows == [(1,), (shown_id,)], rows)
 exit_with_status()

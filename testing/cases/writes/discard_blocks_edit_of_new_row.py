@@ -9,21 +9,24 @@ import uuid
 
 from support import Cluster, capture_error, check_result, exit_with_status, upload_outbox
 
-WRITES = ["INSERT INTO job(parent) VALUES (NULL)", "INSERT INTO job(parent) VALUES (1)"]
+INSERT_SQL = "INSERT INTO job(id, parent) VALUES (?, ?) RETURNING id"
 SETUP_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, parent REFERENCES job, status)"
 
 cluster = Cluster("--shards", 1)
 for name, step in (("control: newest first", -1), ("oldest first", 1)):
     with cluster.open_resident_replica(cluster.create_volume(SETUP_SQL)) as device:
         device.set_offline(True)
-        write_ids = [str(uuid.uuid4()) for _ in WRITES]
-        for sql, write_id in zip(WRITES, write_ids, strict=True):
-            device.execute(sql, mode="strict", transaction_id=write_id)
+        write_ids = [str(uuid.uuid4()) for _ in range(2)]
+        rowids: list[int] = []
+        for write_id in write_ids:
+            parameters = (None, rowids[0] if rowids else None)
+            result = device.execute(INSERT_SQL, parameters, mode="strict", transaction_id=write_id)
+            rowids.append(result.rows[0][0])
         for write_id in write_ids[::step]:
             device.discard_write(write_id)
         assert upload_outbox(device) == []
         for rowid in (1, 2):
-            assert device.execute(f"{WRITES[0]} RETURNING id", mode="strict").rows == [(rowid,)]
+            assert device.execute(INSERT_SQL, (None, None), mode="strict").rows == [(rowid,)]
         _, error = capture_error(device.execute, "UPDATE job SET status = 'done' WHERE id = 2")
         check_result(name, error is None, repr(error))
 exit_with_status()

@@ -1,6 +1,6 @@
-"""Input: a replica shows the rowid 2 for an insert with a supplied id, which another replica has
-committed as rowid 1. Before a sync, it discards that insert, or a later write that contains a 2.
-Then it deletes the row with the rowid 2, which is another device's.
+"""Input: a replica shows a rowid for an insert with a supplied id, which another replica has
+committed as rowid 1. Before a sync, it discards that insert, or a later write that contains that rowid.
+Then it deletes the row with the shown rowid, which is another device's.
 Expected: (W14, W17) the DELETE is blocked, since no error has reported that rowid as void.
 Fault: the other device's row is deleted.
 """
@@ -12,7 +12,7 @@ from support import MODES, Cluster, capture_error, check_result, exit_with_statu
 
 SETUP_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, priority); CREATE TABLE payment(amount)"
 INSERT_SQL = "INSERT INTO job(priority) VALUES (0)"
-DELETE_SQL = "DELETE FROM job WHERE id = 2"
+DELETE_SQL = "DELETE FROM job WHERE id = ?"
 
 cluster = Cluster("--shards", 1)
 for discarded, mode in itertools.product(("control", "the payment", "the insert"), MODES):
@@ -24,7 +24,8 @@ for discarded, mode in itertools.product(("control", "the payment", "the insert"
         device.query("PRAGMA integrity_check")
         device.set_offline(True)
         device.execute(INSERT_SQL, mode="strict", transaction_id=insert_id)
-        other.execute("INSERT INTO job VALUES (2, 7)")
+        [(shown_id,)] = device.query("SELECT max(id) FROM job").rows
+        other.execute(f"INSERT INTO job VALUES ({shown_id}, 7)")
         if discarded == "the insert":
             device.discard_write(insert_id)
         device.set_offline(False)
@@ -32,10 +33,15 @@ for discarded, mode in itertools.product(("control", "the payment", "the insert"
         device.query("PRAGMA integrity_check")
         device.set_offline(True)
         if discarded == "the payment":
-            device.execute("INSERT INTO payment VALUES (2)", mode=mode, transaction_id=payment_id)
+            device.execute(
+                f"INSERT INTO payment VALUES ({shown_id})", mode=mode, transaction_id=payment_id
+            )
             device.discard_write(payment_id)
-        for name, expected in (("first DELETE", [(1,), (2,)]), ("DELETE after the error", [(1,)])):
-            _, error = capture_error(device.execute, DELETE_SQL, mode=mode)
+        for name, expected in (
+            ("first DELETE", [(1,), (shown_id,)]),
+            ("DELETE after the error", [(1,)]),
+        ):
+            _, error = capture_error(device.execute, DELETE_SQL, (shown_id,), mode=mode)
             upload_outbox(device)
             rows = cluster.read_committed_rows(volume, "SELECT id FROM job")
             check_result(f"{discarded}, {mode}: {name}", rows == expected, f"{rows=}, {error=}")

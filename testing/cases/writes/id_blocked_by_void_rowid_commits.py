@@ -11,10 +11,10 @@ from support import Cluster, capture_error, check_result, exit_with_status, uplo
 INSERT_SQL = "INSERT INTO job(priority) VALUES (0)"
 
 cluster = Cluster("--shards", 1)
-for name, priority, is_offline in (
-    ("control: another number", 5, False),
-    ("the void rowid, online", 2, False),
-    ("the void rowid, offline", 2, True),
+for name, offset, is_offline in (
+    ("control: another number", 1000, False),
+    ("the void rowid, online", 0, False),
+    ("the void rowid, offline", 0, True),
 ):
     volume = cluster.create_volume("CREATE TABLE job(id INTEGER PRIMARY KEY, priority)")
     insert_id, update_id = str(uuid.uuid4()), str(uuid.uuid4())
@@ -22,8 +22,9 @@ for name, priority, is_offline in (
     device = cluster.open_resident_replica(volume)
     device.set_offline(True)
     device.execute(INSERT_SQL, mode="strict", transaction_id=insert_id)
+    [(shown_id,)] = device.query("SELECT max(id) FROM job").rows
     assert not upload_outbox(device)
-    update_sql = f"UPDATE job SET priority = {priority}"
+    update_sql = f"UPDATE job SET priority = {shown_id + offset}"
     device.set_offline(is_offline)
     errors = [
         capture_error(device.execute, update_sql, transaction_id=update_id)[1] for _ in range(2)
@@ -40,7 +41,7 @@ for name, priority, is_offline in (
         errors.append(capture_error(replica.execute, update_sql, transaction_id=update_id)[1])
     rows = cluster.read_committed_rows(volume, "SELECT priority FROM job")
     actual = ({error and error.kind for error in errors}, rows, refusals, device.list_outbox())
-    expected = ({"Blocked"}, [(0,)]) if priority == 2 else ({None}, [(5,)])
+    expected = ({"Blocked"}, [(0,)]) if offset == 0 else ({None}, [(shown_id + offset,)])
     check_result(name, actual == (*expected, [], []), actual)
     device.execute(update_sql)
 exit_with_status()

@@ -258,6 +258,7 @@ class RowConflict:
     is_deleted_by_me: bool
     is_deleted_by_them: bool
     is_inserted_by_them: bool
+    is_replaced: bool
     columns: list[ColumnConflict]
 
 @final

@@ -183,7 +183,9 @@ pub fn format_conflicts(conflicts: &[WriteConflict]) -> String {
             if row.cause != RowCause::Assigned {
                 add_line("    cause", row.cause.as_str().to_owned());
             }
-            if row.is_inserted_by_them {
+            if row.is_replaced {
+                add_line("    replaced", "by another row, which `mine` changes".to_owned());
+            } else if row.is_inserted_by_them {
                 add_line("    inserted", "by them".to_owned());
             }
             for (is_deleted, side) in

@@ -33,6 +33,16 @@ fn run_race(
     (volume, device)
 }
 
+/// Like [`run_race`], for `strict` writes whose rowids are not final.
+fn run_native_race(schema_sql: &str, edits: &[&str], rival_sql: &str) -> (Volume, Device) {
+    let volume = Volume::create(schema_sql);
+    let device = volume.create_device().download_all();
+    edits.iter().for_each(|sql| _ = device.queue_native_sql(sql));
+    volume.commit_sql(rival_sql);
+    device.sync().unwrap();
+    (volume, device)
+}
+
 fn get_only_conflict(device: &Device) -> WriteConflict {
     let [conflict] = device.list_conflicts().unwrap().try_into().unwrap();
     conflict
@@ -296,24 +306,29 @@ fn row_whose_rowid_was_reused_is_shown_as_deleted() {
 }
 
 #[test]
-fn deleted_row_hides_no_side_effect_on_the_row_that_reuses_its_rowid() {
+fn replaced_row_is_listed_with_its_values_and_keep_mine_applies_the_writes_to_it() {
     let schema_sql = format!(
         "{SCHEMA_SQL} CREATE VIEW job_view AS SELECT * FROM job;
         CREATE TRIGGER update_job INSTEAD OF UPDATE ON job_view
         BEGIN UPDATE job SET hours = NEW.hours WHERE id = OLD.id; END;"
     );
-    let edits = ["UPDATE job_view SET hours = 10 WHERE id = 1", "DELETE FROM job WHERE id = 1"];
-    let rival_sql = "DELETE FROM job WHERE id = 1; INSERT INTO job VALUES (1, 'open', 7, 'other')";
+    let edits = [
+        "UPDATE job_view SET hours = 10 WHERE id = 2",
+        "UPDATE job SET hours = hours + 1 WHERE id = 2",
+    ];
+    let rival_sql =
+        "DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (NULL, 'open', 7, 'other')";
     let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &edits, rival_sql);
     let conflict = get_only_conflict(&device);
-    let [deleted_row, new_row] = &conflict.rows[..] else { panic!("{conflict:?}") };
-    assert!(deleted_row.is_deleted_by_them && !new_row.is_deleted_by_them);
-    let [base, mine, theirs] = [0, 10, 7].map(Value::from);
-    assert_eq!(new_row.columns, [ColumnConflict { name: "hours".into(), base, mine, theirs }]);
-    let error = device.resolve_conflict(&conflict.token, &Resolution::KeepTheirs).unwrap_err();
-    assert!(error.message.contains("overwrites a kept value"), "{error}");
+    let [row] = &conflict.rows[..] else { panic!("{conflict:?}") };
+    assert!(row.is_replaced && row.is_deleted_by_them && row.is_inserted_by_them);
+    let [base, mine, theirs] = [0, 11, 7].map(Value::from);
+    assert_eq!(row.columns, [ColumnConflict { name: "hours".into(), base, mine, theirs }]);
     resolve_and_sync(&device, &Resolution::KeepMine);
-    assert_eq!(volume.read_verified(JOB_SQL), "open,10,other".into());
+    assert_eq!(
+        volume.read_verified("SELECT hours || note FROM job WHERE id = 2"),
+        "11other".into()
+    );
 }
 
 #[test]
@@ -335,7 +350,7 @@ fn write_that_may_name_the_rowid_of_a_refused_strict_insert_is_blocked_until_tha
     {
         let volume = Volume::create(SCHEMA_SQL);
         let device = volume.create_device().download_all();
-        device.queue_sql("INSERT INTO job (status) VALUES ('mine')", WriteMode::Strict);
+        device.queue_native_sql("INSERT INTO job (status) VALUES ('mine')");
         volume.commit_sql("INSERT INTO job (status) VALUES ('theirs')");
         if !is_queued_first {
             device.sync_before_write(&[]).unwrap();
@@ -367,7 +382,7 @@ fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
         "INSERT INTO event (job_id, text) VALUES (3, 'for mine')",
     ];
     let rival_sql = "INSERT INTO job (status) VALUES ('theirs')";
-    let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Strict, &edits, rival_sql);
+    let (volume, device) = run_native_race(SCHEMA_SQL, &edits, rival_sql);
     let error = device.force_write(device.list_outbox()[1].transaction_id).unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidArgument);
     for _ in 0..2 {
@@ -380,6 +395,43 @@ fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
     assert_eq!(device.sync().unwrap().refused.len(), 2);
     let sql = "SELECT status || (SELECT count(*) FROM event) FROM job WHERE id = 3";
     assert_eq!(volume.read_verified(sql), "theirs0".into());
+}
+
+#[test]
+fn colliding_insert_is_not_merged_after_a_native_rowid_has_moved() {
+    let schema_sql =
+        "CREATE TABLE job (id INTEGER PRIMARY KEY); CREATE TABLE report (key PRIMARY KEY, author)";
+    let sql = "INSERT INTO job DEFAULT VALUES; INSERT INTO report VALUES (hex(last_insert_rowid() + 7), 'me')";
+    let (volume, device) = run_native_race(schema_sql, &[sql], &sql.replace("'me'", "'them'"));
+    let result = device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified("SELECT group_concat(author) FROM report"), "them".into());
+}
+
+#[test]
+fn queued_strict_write_has_final_rowids_and_consecutive_numbers() {
+    let schema_sql = "CREATE TABLE lazypage_sequential_table (name TEXT PRIMARY KEY);
+        INSERT INTO lazypage_sequential_table VALUES ('ticket');
+        CREATE TABLE job (id INTEGER PRIMARY KEY); CREATE TABLE ticket (id INTEGER PRIMARY KEY, job_id)";
+    let sql =
+        "INSERT INTO job DEFAULT VALUES; INSERT INTO ticket (job_id) VALUES (last_insert_rowid())";
+    for (rival_table, expected_number) in [(None, 1), (Some("job"), 1), (Some("ticket"), 2)] {
+        let volume = Volume::create(schema_sql);
+        let device = volume.create_device().download_all();
+        device.queue_sql(sql, WriteMode::Strict);
+        let job_id = device.query("SELECT id FROM job", &[]).unwrap().rows.rows[0][0].clone();
+        rival_table
+            .inspect(|table| volume.commit_sql(&format!("INSERT INTO {table} DEFAULT VALUES")));
+        if !device.sync().unwrap().refused.is_empty() {
+            resolve_and_sync(&device, &Resolution::KeepMine);
+        }
+        let query = format!(
+            "SELECT ticket.id FROM ticket JOIN job ON job.id = job_id WHERE job_id = {job_id}"
+        );
+        assert_eq!(volume.read_verified(&query), expected_number.into());
+        assert_ne!(job_id, 1.into());
+    }
 }
 
 #[test]

@@ -21,7 +21,12 @@ fn create_refusal(
     let device = volume.create_device().download_all();
     let token = device.query(&format_visits_query(2), &[]).unwrap().read_token;
     let options = if has_token { WriteOptions::based_on(token) } else { WriteOptions::default() };
-    drop(device.queue_script(&parse_script(sql, &[]), &options.with_mode(mode)).unwrap());
+    let mut script = parse_script(sql, &[]);
+    // It relies on SQLite's own rowids, as an online `strict` write whose request was lost can.
+    if sql.contains(NAMED_INSERT_SQL) {
+        script.rowids = lazypage_core::script::RowidSource::Native;
+    }
+    drop(device.queue_script(&script, &options.with_mode(mode)).unwrap());
     volume.commit_sql(other_sql);
     let id = device.sync().unwrap().refused[0].transaction_id;
     (device, id)

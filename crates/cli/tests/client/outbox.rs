@@ -216,7 +216,11 @@ fn write_that_names_the_rowid_of_a_discarded_insert_is_applied_only_by_force_and
         let volume = Volume::create(JOBS_SQL);
         let device = volume.create_device().download_all();
         device.set_offline(true);
-        let insert_id = device.queue_sql("INSERT INTO job (owner) VALUES (999)", insert_mode);
+        let insert_sql = "INSERT INTO job (owner) VALUES (999)";
+        let insert_id = match insert_mode {
+            WriteMode::Strict => device.queue_native_sql(insert_sql),
+            _ => device.queue_sql(insert_sql, insert_mode),
+        };
         let job_id = device.read_value("SELECT id FROM job WHERE owner = 999");
         device.queue_sql(&format!("INSERT INTO note (job_id) VALUES ({job_id})"), note_mode);
         device.discard_write(insert_id).unwrap();

@@ -186,6 +186,16 @@ impl Device {
         pending.unwrap().get_transaction_id().unwrap()
     }
 
+    /// Queues a `strict` write with SQLite's own rowids, as an online one whose request was lost has.
+    pub fn queue_native_sql(&self, sql: &str) -> TransactionId {
+        let rowids = lazypage_core::script::RowidSource::Native;
+        let script = lazypage_core::script::Script { rowids, ..parse_script(sql, &[]) };
+        self.queue_script(&script, &create_options(WriteMode::Strict))
+            .unwrap()
+            .get_transaction_id()
+            .unwrap()
+    }
+
     pub fn list_states(&self) -> Vec<WriteState> {
         self.list_outbox().iter().map(|write| write.state).collect()
     }

@@ -81,6 +81,7 @@ fn convert_row_conflict(row: &RowConflict) -> Json {
         is_deleted_by_me,
         is_deleted_by_them,
         is_inserted_by_them,
+        is_replaced,
         columns,
     } = row;
     let columns = columns.iter().map(|ColumnConflict { name, base, mine, theirs }| {
@@ -94,6 +95,7 @@ fn convert_row_conflict(row: &RowConflict) -> Json {
         "is_inserted_by_them": is_inserted_by_them,
         "is_deleted_by_me": is_deleted_by_me,
         "is_deleted_by_them": is_deleted_by_them,
+        "is_replaced": is_replaced,
         "columns": columns.collect::<Json>(),
     })
 }

@@ -4,7 +4,9 @@ use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{Conflict, ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement},
+    script::{
+        Conflict, ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn,
+    },
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
@@ -75,8 +77,7 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Returns whether the replica allocates its rowids. Only an online `strict` write keeps SQLite's
-    /// rule, because its caller waits for the outcome before it can use them.
+    /// Returns whether the replica allocates its rowids. Only an online `strict` write keeps SQLite's rule.
     fn has_final_rowids(&self) -> bool {
         self.mode != WriteMode::Strict || !self.is_online
     }
@@ -469,6 +470,7 @@ impl Replica {
             session.add_to_working_set(&script, execution.is_write);
         }
         if !execution.is_write {
+            execution.read_token.iter_mut().for_each(|token| session.complete_token(token));
             return Ok(self.finish_read(lsn, rows, execution.read_token, attempt));
         }
         // The rows of a script that is sent at once come from the server.
@@ -479,6 +481,10 @@ impl Replica {
         if is_strict {
             let mut pages = session.build_page_write(&execution)?;
             pages.user_version = script.user_version;
+            // The device has compared the token's results, but cannot know which rows were replaced.
+            let queries = script.based_on.iter().flat_map(|token| (0..).zip(&token.queries));
+            pages.token_bases =
+                queries.filter_map(|(index, query)| Some((index, *query.basis.clone()?))).collect();
             entry.pages = Some(Arc::new(pages));
         }
         let mut recorded = execution.script.take();
@@ -488,6 +494,12 @@ impl Replica {
                 script,
                 &session.get_connection().get_partial_state().skipped_tables,
             );
+        }
+        // A sync has preceded the run.
+        if let Some(script) = &mut recorded
+            && attempt.reference.created_lsn != Some(lsn)
+        {
+            script.basis.get_or_insert_default().view = ViewLsn::At(lsn);
         }
         entry.is_recorded = (recorded.as_ref())
             .is_some_and(|script| attempt.mode != WriteMode::Checked || script.is_recorded());
@@ -559,7 +571,7 @@ impl Session {
             }
         }
         let mut pages = reader.build_page_write(&overlay)?;
-        pages.rowid_changes = execution.rowid_changes.clone();
+        pages.keys = execution.keys.clone();
         Ok(pages)
     }
 }

@@ -152,7 +152,8 @@ impl Replica {
         // The server's rows lack the device's own writes.
         let is_confirmed = view.progress.get_entry_count() == 0;
         let early_result = early_result.filter(|it| is_confirmed && it.0 == view.snapshot);
-        if let Some((_, rows)) = early_result {
+        if let Some((_, mut rows)) = early_result {
+            self.engine.complete_token(&mut rows.read_token, &view);
             return self.convert_early_rows(script, *rows, view.get_info(), start);
         }
         let accepts_rows = is_confirmed && self.accepts_early_rows(script);
@@ -168,6 +169,7 @@ impl Replica {
         let (mut session, mut result) = run_on_view(view, accepts_rows)?;
         if let Some(mut rows) = session.get_reader().early_rows.take() {
             *rows.pages |= &*session.get_reader().touched;
+            session.complete_token(&mut rows.read_token);
             return self.convert_early_rows(script, *rows, session.get_view().get_info(), start);
         }
         // Unless a page of the snapshot is missing, a miss was caused by the view.
@@ -179,7 +181,8 @@ impl Replica {
             (session, result) = run_on_view(view, false)?;
             result = result.map_err(|error| session.get_reader().explain_miss(error));
         }
-        let execution = result?;
+        let mut execution = result?;
+        execution.read_token.iter_mut().for_each(|token| session.complete_token(token));
         session.add_to_working_set(script, false);
         Ok(QueryResult {
             rows: execution.rows,

@@ -550,7 +550,10 @@ impl Engine {
     ) -> Result<ReadToken> {
         self.pin_time_and_seed(&mut script);
         let options = RunOptions { deny_writes: true, create_read_token: true, ..limits };
-        let execution = Session::open(self, view, false)?.run_script(&Arc::new(script), options)?;
-        Ok(execution.read_token.unwrap_or_default())
+        let mut session = Session::open(self, view, false)?;
+        let mut token =
+            session.run_script(&Arc::new(script), options)?.read_token.unwrap_or_default();
+        session.complete_token(&mut token);
+        Ok(token)
     }
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, ErrorKind, Result,
-    script::{ConflictKind, ReadToken, Script, Statement, TokenQuery},
+    script::{ConflictKind, ReadToken, Script, Statement, TokenQuery, ViewLsn},
 };
 use lazypage_replica::OutboxEntry;
-use lazypage_script::{RunMode, RunOptions, is_terminal_error};
+use lazypage_script::{RunMode, RunOptions, is_terminal_error, list_relied_keys};
 
 use super::{read::create_read_options, session::Session};
-use crate::engine::Engine;
+use crate::{engine::Engine, view::View};
 
 impl Engine {
     /// Returns the token of a new write, with the changes of the earlier writes on it that can run.
@@ -36,9 +36,27 @@ impl Engine {
             && (script.based_on.as_ref())
                 .is_some_and(|token| self.lock().state.has_pending_successor(token, sequence))
     }
+
+    /// States in `token`, whose queries have run on `view`, which rows its rowids mean.
+    pub(super) fn complete_token(&self, token: &mut ReadToken, view: &View) {
+        for basis in token.queries.iter_mut().filter_map(|query| query.basis.as_mut()) {
+            basis.view = ViewLsn::At(view.snapshot.id.lsn);
+            let last_sequence = view.progress.last_sequence;
+            if last_sequence > 0 {
+                let keys = list_relied_keys(&basis.rowids);
+                self.lock().state.add_token_origins(basis, &keys, last_sequence + 1);
+            }
+        }
+    }
 }
 
 impl Session {
+    /// Calls [`Engine::complete_token`] with the session's view.
+    pub(super) fn complete_token(&mut self, token: &mut ReadToken) {
+        let reader = self.get_reader();
+        reader.engine.complete_token(token, &reader.view);
+    }
+
     /// Returns `token` with the results that its queries have on the session's view.
     pub(super) fn repeat_queries(&mut self, token: &ReadToken) -> Result<ReadToken> {
         let repeat_query = |query: &TokenQuery| {

@@ -190,7 +190,9 @@ impl ReadTransaction {
     pub fn finish(mut self) -> Result<ReadToken> {
         let execution = self.0.session.get_connection().commit_transaction()?;
         self.0.session.add_to_working_set(&self.0.script, false);
-        Ok(execution.read_token.unwrap_or_default())
+        let mut token = execution.read_token.unwrap_or_default();
+        self.0.session.complete_token(&mut token);
+        Ok(token)
     }
 }
 

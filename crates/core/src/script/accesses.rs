@@ -56,6 +56,18 @@ impl ScriptAccesses {
         }
     }
 
+    /// Returns whether this write can change or reference a row that `other` inserts.
+    pub fn may_use_rows_stored_by(&self, other: &Self) -> bool {
+        let (Self::Listed { read, written }, Self::Listed { written: stored, .. }) = (self, other)
+        else {
+            return other.may_create_key();
+        };
+        let changed = written.iter().filter(|(_, part)| *part != TablePart::NewRows);
+        read.iter().chain(changed).any(|&(table, _)| {
+            [TablePart::All, TablePart::NewRows].iter().any(|&part| stored.contains(&(table, part)))
+        })
+    }
+
     /// Returns whether this write and the `earlier` one have the same results in either order.
     pub fn commutes_with(&self, earlier: &Self) -> bool {
         let (Self::Listed { written, .. }, Self::Listed { read, .. }) = (self, earlier) else {

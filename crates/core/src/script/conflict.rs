@@ -59,6 +59,10 @@ pub struct Conflict {
     /// The snapshot on which the server refused the write.
     #[serde(with = "crate::version2::added_in_version4")]
     pub checked_lsn: Option<Lsn>,
+    /// The stored schema cookie of that snapshot, if no VACUUM or rebuild since the write's view can
+    /// have renumbered a table without a primary key.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub stable_schema_cookie: Option<u32>,
 }
 
 impl Conflict {

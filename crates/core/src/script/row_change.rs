@@ -110,6 +110,9 @@ pub struct ChangeDetails {
     /// values that the device first saw. Its new recording does not prove that it is the same row.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub unproven_rows: Vec<u64>,
+    /// Of the rows that it updates, deletes or references by their rowids.
+    #[serde(with = "crate::version2::added_in_version4")]
+    pub relied_keys: super::write_set::ReliedKeys,
 }
 
 /// [`ChangeDetails`] that take no memory until they are changed, since an uploaded script has none.

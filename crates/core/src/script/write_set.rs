@@ -41,6 +41,17 @@ pub struct WriteSet {
     pub details: BoxedChangeDetails,
 }
 
+/// The keys by which a device finds its own writes that stored the rows which a write or query uses.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReliedKeys {
+    /// The last write of such a key stored the row.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub row_keys: Vec<u64>,
+    /// Any write of such a key may have stored one of the rows.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub table_keys: Vec<u64>,
+}
+
 impl WriteSet {
     /// Iterates over `row_changes`, and then over the changes of triggers, cascades, views and
     /// virtual tables.

@@ -80,8 +80,7 @@ impl Writer<'_> {
             ..RunMode::Verify.into()
         };
         let row_check = RowCheck::new(script.clone(), view);
-        let base_lsn = view.created_lsn.unwrap_or(0);
-        let run = Arc::new(ScriptRun { script, options, row_check, base_lsn, required_lsn });
+        let run = Arc::new(ScriptRun { script, options, row_check, required_lsn });
         if let Some(turn_result) = self.submit_inline(&submission, &run).await? {
             return Ok(turn_result);
         }

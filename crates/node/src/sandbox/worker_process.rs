@@ -96,7 +96,7 @@ pub fn convert_execution(
             page_count,
             pages,
             has_more,
-            rowid_changes: execution.rowid_changes,
+            rowid_changes: Default::default(),
             keys: execution.keys,
         });
         *unsent = has_more.then_some(remaining);

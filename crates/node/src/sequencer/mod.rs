@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Error, Lsn, Result, TransactionId, error, script::ReuseCheck};
+use lazypage_core::{Error, Lsn, Result, TransactionId, error};
 use lazypage_script::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
@@ -202,16 +202,7 @@ impl Sequencer {
 
     /// Returns the options of `run` on the head. They are also safe on any earlier snapshot.
     pub fn complete_options(&self, run: &ScriptRun) -> RunOptions {
-        let base_lsn = match run.script.reuse_check {
-            ReuseCheck::RefuseListedSince(lsn) => lsn,
-            _ => run.base_lsn,
-        };
-        let reused_rowids = self.machine.lock().find_reused_rowids(base_lsn);
-        RunOptions {
-            reused_rowids,
-            row_fates: run.row_check.create_fates(self),
-            ..run.options.clone()
-        }
+        RunOptions { row_fates: run.row_check.create_fates(self), ..run.options.clone() }
     }
 
     /// Returns the head's LSN if the head is the snapshot `base_lsn` with exactly `ids` applied.

@@ -51,8 +51,6 @@ pub struct ScriptRun {
     pub script: Arc<Script>,
     pub options: RunOptions,
     pub row_check: RowCheck,
-    /// At or below the snapshot on which the script's expectations were recorded.
-    pub base_lsn: Lsn,
     /// The script has no expectations yet, and so may run only on this snapshot.
     pub required_lsn: Option<Lsn>,
 }

@@ -67,6 +67,13 @@ impl<'a> Choice<'a> {
         })
     }
 
+    /// Returns whether it keeps theirs for no replaced row.
+    pub fn accepts_replaced_rows(&self) -> bool {
+        self.listing.conflict.rows.iter().enumerate().all(|(index, row)| {
+            !row.is_replaced || *self.resolution.select_for_row(index) != Resolution::KeepTheirs
+        })
+    }
+
     /// Returns whether the run `recording` may have changed such a value.
     pub fn may_be_overridden_by(&self, recording: &Recording) -> bool {
         let is_overriding = |row: &Transition| {
@@ -104,10 +111,13 @@ impl<'a> Choice<'a> {
         self.iterate_rows(table, key).any(|(_, it)| *it == Resolution::KeepTheirs)
     }
 
-    /// Returns whether the row with `key` is listed as [`RowCause::Read`], and does not keep theirs.
-    pub fn accepts_read(&self, table: &str, key: &[(String, Value)]) -> bool {
+    /// Returns whether the row with `key` is listed as read or replaced, and does not keep theirs.
+    pub fn accepts_parent(&self, table: &str, key: &[(String, Value)]) -> bool {
         let mut rows = self.iterate_rows(table, key);
-        rows.any(|(row, it)| row.cause == RowCause::Read && *it != Resolution::KeepTheirs)
+        rows.any(|(row, resolution)| {
+            (row.cause == RowCause::Read || row.is_replaced)
+                && *resolution != Resolution::KeepTheirs
+        })
     }
 
     /// Returns the value that it keeps or supplies in place of an assigned one.

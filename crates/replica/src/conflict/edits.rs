@@ -12,7 +12,7 @@ use super::{
     database::{Scratch, quote_identifier},
     encode_row_key, encode_value,
     recording::{Recording, iterate_row_tables},
-    reuse::Reuses,
+    replaced_rows::{Refusals, find_rowid},
 };
 use crate::dependencies::find_native_rowid;
 
@@ -22,9 +22,6 @@ pub(super) struct EditedRow {
     pub is_inserted: bool,
     /// Whether the row exists now.
     pub exists: bool,
-    /// Whether another row may have its rowid. It then counts as deleted, unless the write inserts
-    /// that key again, and so collides with the other row.
-    pub is_replaced: bool,
     /// Whether its key is a rowid that VACUUM or a rebuild of its table may have given to another row.
     pub may_be_renumbered: bool,
     /// Whether its key may be a rowid, and its values do not show that it is the row that the device saw.
@@ -65,10 +62,10 @@ impl EditedRow {
         row.columns.retain(|column| {
             let expected = if self.is_inserted { &column.mine } else { &column.base };
             column.theirs != *expected
-                || (self.is_replaced && column.theirs != column.mine)
+                || (self.row.is_replaced && column.theirs != column.mine)
                 || is_listed(&column.name)
         });
-        row.is_inserted_by_them = self.is_inserted || self.is_replaced;
+        row.is_inserted_by_them = self.is_inserted || row.is_replaced;
         (row.is_inserted_by_them || !row.columns.is_empty()).then_some(row)
     }
 }
@@ -99,7 +96,6 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
             let edited = EditedRow {
                 is_inserted,
                 exists: false,
-                is_replaced: false,
                 may_be_renumbered: false,
                 is_unproven: false,
                 can_be_restored: false,
@@ -221,13 +217,12 @@ fn is_removed_by(
     Ok(row.key != inserted.key && earlier_rows.iter().any(is_removal))
 }
 
-/// Returns the rows that `recording` changes, with their current values. A row whose rowid is listed
-/// in `reuses` counts as deleted, unless all its values are those that the device saw. A key may be
+/// Returns the rows that `recording` changes, with their current values. A key may be
 /// a copy of one of `assigned_rowids`, which SQLite has chosen in this write or an earlier one.
 pub(super) fn read_edited_rows(
     scratch: &mut Scratch,
     recording: &Recording,
-    reuses: &Reuses,
+    refusals: &Refusals,
     assigned_rowids: &BTreeSet<i64>,
 ) -> Result<Vec<EditedRow>> {
     // The row that has taken the rowid of a `strict` insert is not another version of its row.
@@ -270,29 +265,22 @@ pub(super) fn read_edited_rows(
         let is_vacated = edited.has_vacated_key && !replaced_keys.contains(&identity);
         edited.listed_key.take_if(|_| is_vacated);
         let values = values.filter(|_| !is_own_row && !is_vacated);
-        let rowid = match row.key[..] {
-            [(_, Value::Integer(rowid))] if !edited.is_inserted => Some(rowid),
-            _ => None,
-        };
+        let rowid = find_rowid(&row.key).filter(|_| !edited.is_inserted);
         let has_base_values = values.as_ref().is_some_and(|values| {
             row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
         });
-        let is_same_row = rowid.is_some_and(|rowid| !reuses.is_reassigned(&row.table, rowid))
+        let is_same_row = rowid.is_some_and(|rowid| !refusals.is_replaced(&row.table, rowid))
             && !was_unproven
             && has_base_values
             && has_unassigned_values(scratch, &images, row)?;
-        // In a derived script, SQLite may have chosen the key of that insert.
-        let is_reinserted = edited.can_be_restored
-            && !row.is_deleted_by_me
-            && edited.new_key.is_none()
-            && !script.is_derived();
         edited.can_be_restored &= values.is_none();
         edited.is_unproven = rowid.is_some() && !is_same_row;
         edited.may_be_renumbered =
             edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();
-        let may_be_replaced = rowid.is_some_and(|rowid| reuses.is_listed(&row.table, rowid));
-        edited.is_replaced = values.is_some() && may_be_replaced && !is_same_row;
-        if let Some(values) = values.filter(|_| !edited.is_replaced || is_reinserted) {
+        let may_be_replaced =
+            rowid.is_some_and(|rowid| refusals.may_be_replaced(&row.table, rowid));
+        row.is_replaced = values.is_some() && may_be_replaced && !is_same_row;
+        if let Some(values) = values {
             for (column, value) in row.columns.iter_mut().zip(values) {
                 if column.base.may_be_abbreviated() && column.base == value.to_abbreviated() {
                     column.base = value.clone();
@@ -301,7 +289,7 @@ pub(super) fn read_edited_rows(
             }
             edited.exists = true;
         }
-        replaced_keys.extend(edited.is_replaced.then_some(identity));
+        replaced_keys.extend(edited.row.is_replaced.then_some(identity));
         edited_rows.push(edited);
     }
     Ok(edited_rows)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
-    script::{ConflictKind, ReuseCheck, RowChange, RowChangeKind},
+    script::{Conflict, ConflictKind, ReuseCheck, RowBasis, RowChange, RowChangeKind},
 };
 
 use super::{
@@ -17,7 +17,10 @@ use super::{
     rowids::LaterReferences,
     verification::query_rebased_row,
 };
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision,
+    row_origins::find_view_lsn,
+};
 
 /// A refused write, or one that a refused write blocks.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,9 +36,10 @@ pub(super) struct FailedWrite {
     pub is_rewritten: bool,
     /// Whether it has pages without a recording, which no later snapshot accepts.
     pub is_raw: bool,
-    /// The server checks it for the rowids that were reused after this LSN. `None` means that it was
-    /// recorded on another volume.
-    pub reuse_base: Option<Lsn>,
+    /// The snapshot whose rows its rowids mean. `None` means that it was recorded on another volume.
+    pub view_lsn: Option<Lsn>,
+    /// See [`Script::basis`](lazypage_core::script::Script::basis).
+    pub basis: Option<Box<RowBasis>>,
     /// A snapshot from this one on shows why it was refused. `None` means that this is not known.
     pub refusal_lsn: Option<Lsn>,
     /// The rowids that the database chose in it, and that a later statement or write may name.
@@ -43,6 +47,10 @@ pub(super) struct FailedWrite {
 }
 
 impl FailedWrite {
+    pub fn get_conflict(&self) -> Option<&Conflict> {
+        self.error.as_ref()?.conflict.as_deref()
+    }
+
     /// A `script` write that was not refused itself runs on whatever values it finds.
     pub fn is_unchecked(&self) -> bool {
         self.mode == WriteMode::Script && self.error.is_none()
@@ -89,6 +97,14 @@ fn encode_read_cells(id: TransactionId, rebased: &RebasedWrite) -> impl Iterator
 }
 
 impl Listing {
+    /// Returns the conflict as the application sees it.
+    fn into_conflict(mut self) -> WriteConflict {
+        for row in self.conflict.rows.iter_mut().filter(|row| row.is_replaced) {
+            (row.is_deleted_by_them, row.is_inserted_by_them) = (true, true);
+        }
+        self.conflict
+    }
+
     /// Returns whether it has shown each changed read of the write `id`.
     pub fn contains_reads(&self, id: TransactionId, rebased: &RebasedWrite) -> bool {
         encode_read_cells(id, rebased).all(|cell| self.read_cells.contains(&cell))
@@ -144,20 +160,26 @@ impl ReplicaState {
         let (mut references, mut summaries) = (LaterReferences::default(), BTreeMap::new());
         for entry in all_entries.into_iter().rev() {
             let script = self.load_script_skeleton(entry)?.unwrap_or_default();
-            summaries.insert(entry.sequence, (references.add_script(&script), script.reuse_check));
+            summaries.insert(
+                entry.sequence,
+                (references.add_script(&script), script.reuse_check, script.basis),
+            );
         }
         let describe = |entry: &OutboxEntry| {
             let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
             let is_unchecked = entry.mode == WriteMode::Script && error.is_none();
-            let (named_rowids, reuse_check) = summaries.remove(&entry.sequence).unwrap_or_default();
+            let (named_rowids, reuse_check, basis) =
+                summaries.remove(&entry.sequence).unwrap_or_default();
             let created_lsn = entry.reference.created_lsn;
-            let reuse_base = created_lsn.and_then(|created_lsn| match reuse_check {
+            let view_lsn = created_lsn.and_then(|created_lsn| match reuse_check {
                 ReuseCheck::Always => None,
-                ReuseCheck::RefuseListedSince(lsn) => Some(lsn),
-                _ => Some(created_lsn),
+                ReuseCheck::RefuseListedSince(lsn) if basis.is_none() => Some(lsn),
+                _ => find_view_lsn(basis.as_deref()).or(Some(created_lsn)),
             });
             let refusal_lsn = match (error.filter(|_| created_lsn.is_some()), &entry.pages) {
-                (Some(Error { conflict: Some(cause), .. }), _) => cause.reused_rowids.head_lsn,
+                (Some(Error { conflict: Some(cause), .. }), _) => {
+                    cause.checked_lsn.or(cause.reused_rowids.head_lsn)
+                }
                 (Some(Error { kind: ErrorKind::StaleSnapshot, .. }), Some(pages)) => {
                     Some(pages.base.lsn.min(created_lsn.unwrap_or(0)) + 1)
                 }
@@ -174,7 +196,8 @@ impl ReplicaState {
                     && !error.is_some_and(is_rowid_collision),
                 is_rewritten: entry.is_rewritten,
                 is_raw: entry.pages.is_some() && !entry.is_recorded,
-                reuse_base,
+                view_lsn,
+                basis,
                 refusal_lsn,
                 named_rowids,
             })
@@ -208,13 +231,6 @@ impl Groups {
     }
 }
 
-/// Returns whether `row` is a side effect on the row that has reused the key of `predecessor`.
-fn is_successor(row: &RowConflict, predecessor: &RowConflict) -> bool {
-    row.cause == RowCause::SideEffect
-        && predecessor.cause == RowCause::Assigned
-        && predecessor.is_deleted_by_them
-}
-
 /// Merges the rows of successive writes. A cell keeps its first base and its last value.
 #[derive(Default)]
 struct MergedRows(BTreeMap<Vec<u8>, (usize, Vec<RowConflict>)>);
@@ -227,11 +243,10 @@ impl MergedRows {
         // It becomes a part of the listed row, which then has no values of theirs.
         row.is_deleted_by_them |= row.cause == RowCause::Assigned
             && listed_rows.iter().any(|it| it.cause == row.cause && it.is_deleted_by_them);
+        row.is_replaced |= listed_rows.iter().any(|listed| listed.is_replaced);
+        listed_rows.iter_mut().for_each(|listed| listed.is_replaced = row.is_replaced);
         let had_columns = !row.columns.is_empty();
         for listed in listed_rows.iter_mut() {
-            if is_successor(listed, &row) || is_successor(&row, listed) {
-                continue;
-            }
             if listed.cause > row.cause {
                 // The value moves to the row of the stronger cause.
                 listed.columns.retain(|earlier| {
@@ -447,8 +462,8 @@ impl FailedWrites {
             members.entry(groups.find_first(index)).or_default().push(write.clone());
         }
         if members.len() == 1 {
-            return Ok(vec![describe_conflict(scratch, writes, rebased_writes)?.conflict]);
+            return Ok(vec![describe_conflict(scratch, writes, rebased_writes)?.into_conflict()]);
         }
-        members.values().map(|writes| Ok(list_conflict(scratch, writes)?.conflict)).collect()
+        members.values().map(|writes| Ok(list_conflict(scratch, writes)?.into_conflict())).collect()
     }
 }

@@ -27,7 +27,7 @@ use super::{
     encode_row_key,
     listing::FailedWrite,
     recording::Recording,
-    reuse::Reuses,
+    replaced_rows::Refusals,
     rewrite::Plan,
     run::Planner,
     transitions::merge_listed_changes,
@@ -103,7 +103,7 @@ pub(super) struct Rebase<'a, 'b> {
     pub finds_pending_reads: bool,
     has_applied_write: bool,
     unapplied_ids: BTreeSet<TransactionId>,
-    reuses: Reuses<'a>,
+    refusals: Refusals<'a>,
     /// Whether rowids that are no primary key may have changed since the current write's recording.
     may_be_renumbered: bool,
     history: CellHistory,
@@ -128,7 +128,7 @@ fn is_page_miss(error: &Error) -> bool {
 impl<'a, 'b> Rebase<'a, 'b> {
     pub fn start(scratch: &'a mut Scratch<'b>, choice: Option<&'a Choice<'a>>) -> Result<Self> {
         scratch.database.discard_writes()?;
-        let (unapplied_ids, reuses, history, renamed_keys, discarded_cells) = Default::default();
+        let (unapplied_ids, refusals, history, renamed_keys, discarded_cells) = Default::default();
         Ok(Self {
             scratch,
             choice,
@@ -136,7 +136,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             has_applied_write: false,
             may_be_renumbered: true,
             unapplied_ids,
-            reuses,
+            refusals,
             history,
             renamed_keys,
             listed_keys: ListedKeys::default(),
@@ -165,7 +165,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     /// Runs `write` after the earlier ones of this rebase.
     pub fn rebase_write(&mut self, write: &'a FailedWrite) -> Result<RebasedWrite> {
         let mut rebased = RebasedWrite::default();
-        self.reuses.add_write(write);
+        self.refusals.add_write(write);
         let original = Recording::load(self.scratch, write.id)?;
         let inserts = original.iterate_changes().filter(|change| has_assigned_key(change));
         self.assigned_rowids
@@ -364,9 +364,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
         original: &Recording,
         rebased: &mut RebasedWrite,
     ) -> Result<()> {
-        let reuses = if write.is_unchecked() { &Reuses::default() } else { &self.reuses };
+        let refusals = if write.is_unchecked() { &Refusals::default() } else { &self.refusals };
         rebased.edited_rows =
-            read_edited_rows(self.scratch, original, reuses, &self.assigned_rowids)?;
+            read_edited_rows(self.scratch, original, refusals, &self.assigned_rowids)?;
         let is_unused = |(_, value): &(String, Value)| matches!(value, Value::Integer(it) if self.unused_rowids.contains(it));
         rebased.edited_rows.retain(|edited| !edited.row.key.iter().any(is_unused));
         self.listed_keys.assign_keys(&mut rebased.edited_rows);
@@ -381,7 +381,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 self.scratch.database.record_write(Script::default(), WriteMode::Checked)?;
             let cookie = current.write_set.details.schema_cookie;
             cookie != original.script.write_set.details.schema_cookie
-                && !self.reuses.rules_out_renumbering(cookie)
+                && !self.refusals.rules_out_renumbering(cookie)
         };
         // Otherwise it keeps its expectations, and so has a conflict of its own.
         if !self.drop_discarded_indirect_changes(original, &mut plan) {

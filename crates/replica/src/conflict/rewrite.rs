@@ -42,8 +42,6 @@ pub(super) type Rowids = Vec<(String, AssignedRowid)>;
 struct PlannedRow {
     /// Its `exists` and `theirs` follow the changes that have been resolved so far.
     edited: EditedRow,
-    /// Whether it counts as deleted while another row has its key, so that no insert can restore it.
-    is_key_taken: bool,
     conflicting_names: BTreeSet<String>,
     resolution: Resolution,
 }
@@ -157,8 +155,7 @@ impl Plan {
         self.row_indexes.extend(edited.ordinals.iter().map(|it| (*it, self.rows.len())));
         let conflicting_names = conflict.columns.iter().map(|it| it.name.clone()).collect();
         let (edited, resolution) = (edited.clone(), resolution.clone());
-        let is_key_taken = edited.is_replaced && !edited.exists;
-        self.rows.push(PlannedRow { edited, is_key_taken, conflicting_names, resolution });
+        self.rows.push(PlannedRow { edited, conflicting_names, resolution });
     }
 
     pub fn has_rows(&self) -> bool {
@@ -185,12 +182,8 @@ impl Plan {
             return Some(change)
                 .filter(|it| it.kind != RowChangeKind::Update || !it.columns.is_empty());
         };
-        let PlannedRow {
-            edited: EditedRow { row, exists, .. },
-            is_key_taken,
-            conflicting_names,
-            resolution,
-        } = planned;
+        let PlannedRow { edited: EditedRow { row, exists, .. }, conflicting_names, resolution } =
+            planned;
         let keeps_theirs = *resolution == Resolution::KeepTheirs;
         if let (Resolution::Values(values), false) =
             (resolution, change.kind == RowChangeKind::Delete)
@@ -202,7 +195,7 @@ impl Plan {
             }
         }
         if !*exists {
-            *exists = change.kind == RowChangeKind::Insert && !keeps_theirs && !*is_key_taken;
+            *exists = change.kind == RowChangeKind::Insert && !keeps_theirs;
             return exists.then_some(change);
         }
         let is_insert = change.kind == RowChangeKind::Insert;

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazypage_core::script::{
-    AssignedRowid, RowChange, RowChangeKind, Script, Value,
-    write_set::compute_rowid_key,
+    AssignedRowid, RowChange, RowChangeKind, Script, Value, write_set::compute_rowid_key,
 };
 
 use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
     script::{
-        ChangeSource, ConflictKind, ReadToken, RowChange, RowChangeKind, Script,
-        Setting, Statement, tokens::tokenize,
+        ChangeSource, ConflictKind, ReadToken, RowChange, RowChangeKind, Script, Setting,
+        Statement, tokens::tokenize,
     },
 };
 

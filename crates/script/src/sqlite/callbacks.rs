@@ -9,6 +9,7 @@ use lazypage_core::{Error, Result, error};
 use lazypage_vfs::with_environment;
 use libsqlite3_sys as constants;
 
+use super::current_rows::{find_table_name, list_current_rows};
 use super::{ValueRef, ffi, read_c_string};
 use crate::authorizer::{Action, Authorizer};
 use crate::budget::{CpuMeter, PageReadTimer};
@@ -41,6 +42,8 @@ pub struct CallbackState {
     pub random_state: Cell<u64>,
     /// Whether the latest failed statement kept its earlier changes, as OR FAIL does.
     pub keeps_failed_changes: Cell<bool>,
+    /// The statement whose row is being visited.
+    pub(super) visited_statement: Cell<Option<*mut ffi::sqlite3_stmt>>,
     /// The connection, once the callbacks are installed.
     db: Cell<*mut ffi::sqlite3>,
     pub local_time: RefCell<LocalTime>,
@@ -206,7 +209,19 @@ unsafe extern "C" fn track_change(
         unsafe { lazypage_sqlite3_describe_insert(db, source) };
     }
 
-    let columns = if tracker.needs_values() { &table.columns[..] } else { &[] };
+    if let Some(keys) = &mut tracker.keys
+        && (operation, depth) == (constants::SQLITE_INSERT, 0)
+        && keys.may_copy_rows()
+    {
+        // SAFETY: called inside the hook.
+        let rows = unsafe { list_current_rows(db, std::ptr::null_mut()) };
+        let root_pages = rows.iter().filter(|(_, rowid)| *rowid == new_rowid).map(|row| row.0);
+        // SAFETY: the connection is open.
+        let find_name = |root_page| unsafe { find_table_name(db, root_page) };
+        keys.add_source_rows(&table, &Vec::from_iter(root_pages), find_name);
+    }
+
+    let columns = if tracker.needs_values() || !table.has_rowid { &table.columns[..] } else { &[] };
     type Accessor =
         unsafe extern "C" fn(*mut ffi::sqlite3, c_int, *mut *mut ffi::sqlite3_value) -> c_int;
     let read_image = |is_present: bool, rowid: i64, accessor: Accessor| {

@@ -272,7 +272,10 @@ impl CompiledStatement {
                     None => return handle.check_code(SQLITE_NOMEM),
                 }
             }
-            visit_row(&row)?;
+            handle.callbacks.visited_statement.set(Some(raw));
+            let result = visit_row(&row);
+            handle.callbacks.visited_statement.set(None);
+            result?;
             row.clear();
         }
     }

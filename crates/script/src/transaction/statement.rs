@@ -1,9 +1,8 @@
 //! Runs one statement of a transaction, then records or verifies what it did.
 
-use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{
-    ConflictKind, Expectation, Parents, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
+    ConflictKind, Expectation, Parents, RowBasis, Rows, Setting, Statement, TokenQuery, Value,
 };
 use lazypage_core::version2::Layout;
 use lazypage_core::{Result, bail};
@@ -12,8 +11,8 @@ use libsqlite3_sys::SQLITE_CONSTRAINT;
 use super::step::{Effects, RowSink, Step, run_step};
 use super::{RowUse, Transaction, charge_output_bytes};
 use crate::lexer::Verb;
+use crate::returned_rows::ReturnedRows;
 use crate::rowids::SEQUENTIAL_TABLE;
-use crate::schema::unquote_token;
 use crate::session::Session;
 use crate::sqlite::ValueRef;
 use crate::verification::{Location, create_result_digest, verify_changes, verify_result};
@@ -23,25 +22,6 @@ use crate::{RunMode, StatementOutput};
 const MAX_READ_TOKEN_SAMPLE_BYTES: usize = 32 << 10;
 /// Later statements of a script are recorded without samples.
 const MAX_SCRIPT_SAMPLE_BYTES: usize = 1 << 20;
-
-/// Call it before `step` runs, so that the state that its end saves for a rollback has these tables.
-fn record_replaced_tables(session: &Session, step: &Step<'_>) {
-    let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
-    let rowid_changes = &mut session.handle.callbacks.tracker.borrow_mut().rowid_changes;
-    rowid_changes.removes_table |= accesses.drops_table || prepared.verb == Verb::Rename;
-    let dropped_tables = accesses.discarded_tables.iter().filter(|_| accesses.drops_table);
-    dropped_tables
-        .chain(&accesses.created_tables)
-        .for_each(|name| rowid_changes.add_replaced_table(name));
-    if prepared.verb == Verb::Rename {
-        let tokens = tokenize(&step.statement.sql).filter(|it| it.text != ";");
-        if let [.., old_name, _, _, new_name] = &Vec::from_iter(tokens)[..] {
-            for name in [old_name, new_name] {
-                rowid_changes.add_replaced_table(&unquote_token(name.text));
-            }
-        }
-    }
-}
 
 impl Transaction {
     /// Runs `statement`. `parameters` are those of the script that the transaction began with.
@@ -80,6 +60,7 @@ impl Transaction {
             remaining_output_bytes: self.remaining_output_bytes,
             digest: (step.computes_digests || is_token_query)
                 .then(|| create_result_digest(prepared, statement, step.keeps_samples)),
+            returned_rows: is_token_query.then(|| ReturnedRows::new(prepared)),
             remaining_bound_bytes: self.variables.get_remaining_bytes(),
             records_placeholders: self.mode == RunMode::RecordChecked
                 && !self.is_local
@@ -95,7 +76,6 @@ impl Transaction {
         if suspends_foreign_keys {
             session.apply_settings(settings.with(Setting::ForeignKeys, false))?;
         }
-        record_replaced_tables(session, &step);
         let effects = match leaves_transaction {
             true => self.run_outside_transaction(session, &step, sink),
             false => run_step(session, &step, &arguments.values, sink),
@@ -171,12 +151,7 @@ impl Transaction {
             session.handle_rollback();
         }
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
-        let rowid_changes = &mut tracker.rowid_changes;
-        match prepared.verb {
-            _ if edits_schema => *rowid_changes = RowidChanges::default(),
-            Verb::Vacuum => rowid_changes.mark_unknown(),
-            _ => {}
-        }
+        tracker.keys.iter_mut().for_each(|keys| keys.has_edited_schema |= edits_schema);
         if changes_schema
             || prepared.verb == Verb::RollbackToSavepoint
             || accesses
@@ -266,7 +241,8 @@ impl Transaction {
         let Effects { sink, sql_failure, .. } = effects;
         if let Some(arguments) = token_arguments.filter(|_| sql_failure.is_none()) {
             let expectation = expectation.clone().or_else(|| statement.expect.clone());
-            self.add_token_query(session, step, arguments, expectation);
+            let basis = sink.returned_rows.and_then(|rows| rows.into_basis(&session.handle));
+            self.add_token_query(session, step, arguments, expectation, basis);
         }
         // In `checked` mode a failure is something that the application saw, and is recorded.
         if sql_failure.is_none() || self.mode == RunMode::RecordChecked {
@@ -396,6 +372,7 @@ impl Transaction {
         step: &Step<'_>,
         parameters: Vec<Value>,
         mut expect: Option<Expectation>,
+        basis: Option<Box<RowBasis>>,
     ) {
         if self.sample_bytes > MAX_READ_TOKEN_SAMPLE_BYTES {
             expect.iter_mut().for_each(Expectation::clear_samples);
@@ -418,7 +395,7 @@ impl Transaction {
             seed: step.seed,
             settings,
             time_zone,
-            basis: None,
+            basis,
         };
         self.read_token.get_or_insert_default().queries.push(query);
     }

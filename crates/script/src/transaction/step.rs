@@ -13,11 +13,13 @@ use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;
 use crate::catalog::{ConditionalCreation, SchemaChange, report_created_rows};
-use crate::changes::{ChangeTracker, TrackedStatement, contains_placeholder};
+use crate::changes::{TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
+use crate::keys::TableWatch;
 use crate::lexer::Verb;
 use crate::parents::{ParentResult, check_parents};
+use crate::returned_rows::ReturnedRows;
 use crate::rowids::RowidAssigner;
 use crate::schema::Schema;
 use crate::session::{PreparedStatement, Session};
@@ -55,6 +57,8 @@ pub struct RowSink<'a> {
     pub rows: Option<Vec<Vec<Value>>>,
     pub remaining_output_bytes: usize,
     pub digest: Option<ResultDigest>,
+    /// Set for a query of a read token.
+    pub returned_rows: Option<ReturnedRows>,
     pub remaining_bound_bytes: usize,
     /// Whether the rows are recorded and can have placeholders.
     pub records_placeholders: bool,
@@ -77,6 +81,7 @@ impl RowSink<'_> {
             charge_output_bytes(&mut self.remaining_output_bytes, byte_count)?;
             rows.push(row.iter().map(|value| value.to_value()).collect());
         }
+        self.returned_rows.iter_mut().for_each(|rows| rows.add_row(row, &session.handle));
         let Some(digest) = &mut self.digest else { return Ok(()) };
         let labels =
             Vec::from_iter(digest.iterate_sequential_columns().filter_map(|(index, table)| {
@@ -153,6 +158,7 @@ pub fn run_step<'a>(
         false => None,
     };
     let conditional_creation = ConditionalCreation::capture_state(session, step)?;
+    let table_watch = TableWatch::capture_state(session, step)?;
     callbacks.random_state.set(step.seed);
     lazypage_vfs::with_environment(|environment| environment.has_skipped_random = false);
     if let Some(counters) = step.statement.origin.as_ref().and_then(|origin| origin.counters) {
@@ -172,13 +178,13 @@ pub fn run_step<'a>(
             _ => recorder.row_changes.end_statement(),
         }
     }
-    let ChangeTracker { assignment_history, rowid_changes, .. } = &mut *tracker;
-    match result {
-        Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }) => {
-            assignment_history.roll_back_statement(rowid_changes)
+    if let Some(keys) = &mut tracker.keys {
+        match result {
+            Err(_) | Ok(Effects { sql_failure: Some(_), keeps_failed_changes: false, .. }) => {
+                keys.roll_back_statement()
+            }
+            _ => keys.end_statement(step.prepared.accesses.savepoint.as_ref()),
         }
-        _ => assignment_history
-            .end_statement(rowid_changes, step.prepared.accesses.savepoint.as_ref()),
     }
     let mut effects = result?;
     drop(tracker);
@@ -190,6 +196,7 @@ pub fn run_step<'a>(
     if effects.sql_failure.is_none() {
         report_created_rows(session, step)?;
         conditional_creation.map_or(Ok(()), |creation| creation.report_effect(session, step))?;
+        table_watch.map(|watch| watch.record_changes(session, step)).transpose()?;
     }
     let error_code = effects.sql_failure.as_ref().map(|(code, _)| *code);
     if let Some(comparison) = &callbacks.tracker.borrow().version1
@@ -208,6 +215,9 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
         (session.handle.callbacks.tracker.borrow_mut(), &step.prepared.accesses);
     let statement = step.statement;
     tracker.rowids.begin_statement(statement);
+    let inserts_selected_rows =
+        step.prepared.verb == Verb::Insert && !step.prepared.inserts_values_clause;
+    tracker.keys.iter_mut().for_each(|keys| keys.begin_statement(inserts_selected_rows));
     tracker.version1.iter_mut().for_each(|comparison| comparison.begin_statement(statement));
     if let Some(recorder) = &mut tracker.recorder {
         recorder.begin_statement(&statement.sql, arguments, accesses);

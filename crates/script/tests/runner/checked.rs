@@ -332,7 +332,7 @@ fn uploaded_expectations_do_not_grow_with_the_rows() {
         device.queue_write("SELECT * FROM big; UPDATE big SET body = 1", RunMode::RecordChecked);
         postcard::to_stdvec(&device.outbox[0].to_wire()).unwrap().len()
     });
-    assert!(byte_counts[0] == byte_counts[1] && byte_counts[0] < 140, "{byte_counts:?}");
+    assert!(byte_counts[0] == byte_counts[1] && byte_counts[0] < 150, "{byte_counts:?}");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Exactly what `checked` mode compares: assigned columns, reused rowids, and every kind of table.
 
 use lazypage_core::ErrorKind;
-use lazypage_core::script::{ReuseCheck, RowidHistory, Script};
-use lazypage_script::RunMode;
+use lazypage_core::script::{KeyHistory, KeyList, ReuseCheck, RowFate, RowFates, Script};
+use lazypage_script::{RunMode, RunOptions};
 
 use crate::support::{Volume, create_script, expect_conflict};
 
@@ -46,7 +46,8 @@ fn is_accepted(offline_sql: &str, concurrent_sql: &str, is_history_known: bool) 
     device.commit_outbox(&mut Volume::open(server.source.fork_volume(), None));
     concurrent_sql.lines().for_each(|sql| _ = server.query(sql));
     if !is_history_known {
-        server.history = RowidHistory::starting_at(1);
+        server.history = KeyHistory::default();
+        server.history.apply_commit(1, KeyList::default());
     }
     let errors: Vec<_> =
         device.upload_outbox(&mut server).into_iter().filter_map(Result::err).collect();
@@ -283,23 +284,23 @@ fn reference_to_a_reused_rowid_conflicts() {
 }
 
 #[test]
-fn conflict_lists_the_reused_rowids() {
-    let mut server = Volume::create_server(SCHEMA);
-    let mut device = server.create_device();
-    device.queue_write("UPDATE customer SET name = 'x'", RunMode::RecordChecked);
-    server.query("REPLACE INTO customer VALUES (2, 'eve')");
-    let reused_rowids = expect_conflict(device.upload_outbox(&mut server).remove(0)).reused_rowids;
-    assert_eq!([1, 2].map(|rowid| reused_rowids.is_listed("customer", rowid)), [false, true]);
+fn only_a_resolution_is_refused_for_an_equal_row_that_is_possibly_replaced() {
+    for (reuse_check, expected) in
+        [(ReuseCheck::SinceBase, true), (ReuseCheck::RefuseListed, false)]
+    {
+        let mut server = Volume::create_server(SCHEMA);
+        let mut device = server.create_device();
+        device.queue_write("UPDATE customer SET name = 'x'", RunMode::RecordChecked);
+        let row_fates = RowFates::create_uniform(RowFate::PossiblyReplaced(1));
+        let options = RunOptions { row_fates, ..RunMode::Verify.into() };
+        let script = Script { reuse_check, ..device.outbox.remove(0) };
+        assert_eq!(server.run_script(&script, &options).is_ok(), expected);
+    }
 }
 
 #[test]
 fn stricter_reuse_checks_refuse_what_the_default_accepts() {
     let cases = [
-        (
-            ReuseCheck::RefuseListed,
-            "UPDATE customer SET name = 'x'",
-            "REPLACE INTO customer VALUES (2, 'bob'); DELETE FROM toggle",
-        ),
         (ReuseCheck::Always, "UPDATE line SET status = 'x'", "UPDATE line SET note = 'z'"),
         (ReuseCheck::Always, "INSERT INTO sale VALUES (2)", "UPDATE customer SET name = 'z'"),
     ];

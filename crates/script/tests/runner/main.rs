@@ -7,6 +7,7 @@ mod decoding;
 mod execution;
 mod inputs;
 mod insert_sources;
+mod keys;
 mod nesting;
 mod parents;
 mod permissions;

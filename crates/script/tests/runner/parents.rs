@@ -1,12 +1,12 @@
 //! A new child row is never filed under a row that has replaced its parent.
 
-use lazypage_core::script::{ConflictKind, Parents, ReuseCheck};
+use lazypage_core::script::{ConflictKind, Parents};
 use lazypage_script::RunMode;
 
 use crate::support::{Device, Volume};
 
 const REPLACE_SQL: &str = "REPLACE INTO job SELECT id, form, 'Baker' FROM job";
-/// Makes the rowid history incomplete.
+/// Changes only another table.
 const RESET_SQL: &str = "CREATE TABLE scratch (value); DROP TABLE scratch";
 
 fn queue_child(form_bytes: usize, child_definition: &str) -> (Volume, Device) {
@@ -72,8 +72,10 @@ fn unread_parent_conflicts_with_any_possible_reuse_until_a_server_has_recorded_i
         (server, device)
     };
     assert!(!is_refused(queue_large_child(), "UPDATE job SET customer = 'Baker'"));
-    assert!(is_refused(queue_large_child(), RESET_SQL));
-    for (sql, expected) in [(RESET_SQL, false), (REPLACE_SQL, true)] {
+    assert!(!is_refused(queue_large_child(), RESET_SQL));
+    let rewrite_sql = "REPLACE INTO job SELECT * FROM job; INSERT INTO note VALUES (NULL)";
+    assert!(is_refused(queue_large_child(), rewrite_sql));
+    for (sql, expected) in [(rewrite_sql, false), (REPLACE_SQL, true)] {
         let (mut server, mut device) = queue_large_child();
         assert!(!device.outbox[0].is_recorded());
         let recording =
@@ -215,21 +217,17 @@ fn reassigned_rowid_conflicts_although_its_row_is_equal() {
         INSERT INTO job VALUES (1, 'Baker'); CREATE TABLE note (job_id REFERENCES job)";
     for write in ["UPDATE job SET customer = 'x'", "DELETE FROM job", "INSERT INTO note VALUES (1)"]
     {
-        for (sql, reuse_check, expected) in [
-            (REUSE_SQL, ReuseCheck::SinceBase, true),
-            (&format!("{REUSE_SQL}; {RESET_SQL}"), ReuseCheck::SinceBase, true),
-            (REUSE_SQL, ReuseCheck::AfterOwnAssignments(u64::MAX), false),
-            (REUSE_SQL, ReuseCheck::AfterOwnAssignments(1), true),
-            ("REPLACE INTO job VALUES (1, 'Baker')", ReuseCheck::SinceBase, false),
+        for (sql, expected) in [
+            (REUSE_SQL, true),
+            (&format!("{REUSE_SQL}; {RESET_SQL}"), true),
+            ("REPLACE INTO job VALUES (1, 'Baker')", false),
             (
                 "SAVEPOINT s; DELETE FROM job; INSERT INTO job (customer) VALUES ('x');
                 ROLLBACK TO s; RELEASE s; INSERT INTO note VALUES (NULL)",
-                ReuseCheck::SinceBase,
                 false,
             ),
         ] {
-            let (mut server, mut device) = queue_write(schema, write);
-            device.outbox[0].reuse_check = reuse_check;
+            let (mut server, device) = queue_write(schema, write);
             server.query(sql);
             assert_eq!(device.upload_outbox(&mut server)[0].is_err(), expected, "{write}: {sql}");
         }

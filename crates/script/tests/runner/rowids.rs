@@ -330,13 +330,9 @@ fn strict_write_that_stops_recording_still_reports_its_reused_rowids() {
         .execute_statement(&Statement::new("INSERT INTO job DEFAULT VALUES"), &[])
         .unwrap();
     let execution = volume.connection.commit_transaction().unwrap();
-    volume.publish_changes(&execution);
-    let reused_rowids = volume.history.find_reused_since(0);
-    assert!(
-        execution.script.is_none()
-            && reused_rowids.contains("job", 1)
-            && !reused_rowids.contains("job", 2)
-    );
+    let keys = execution.keys.find_table("job").unwrap();
+    assert!(execution.script.is_none() && keys.deleted.rowids.contains(1));
+    assert_eq!(Vec::from_iter(keys.inserted.rowids.iter_ranges()), [1..=1]);
 }
 
 #[test]

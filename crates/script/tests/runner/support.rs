@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use lazypage_core::script::{
-    Conflict, ReadToken, RowidAllocator, RowidHistory, Rows, Script, Statement, Value,
+    Conflict, KeyHistory, ReadToken, RowidAllocator, Rows, Script, Statement, Value,
 };
 use lazypage_core::{ErrorKind, Lsn, PageSize, Result};
 use lazypage_script::{
@@ -40,7 +40,7 @@ pub fn expect_conflict<T: std::fmt::Debug>(result: Result<T>) -> Conflict {
 pub struct Volume {
     pub source: MemorySource,
     pub connection: Connection<MemorySource>,
-    pub history: RowidHistory,
+    pub history: KeyHistory,
     lsn: Lsn,
     next_slot: Cell<u32>,
 }
@@ -49,13 +49,7 @@ impl Volume {
     pub fn open(source: MemorySource, sandbox: Option<Sandbox>) -> Self {
         let options = ConnectionOptions { sandbox, ..ConnectionOptions::default() };
         let connection = Connection::open(source.clone(), &options).unwrap();
-        Self {
-            connection,
-            source,
-            history: RowidHistory::default(),
-            lsn: 0,
-            next_slot: Cell::new(0),
-        }
+        Self { connection, source, history: KeyHistory::default(), lsn: 0, next_slot: Cell::new(0) }
     }
 
     /// Creates an unsandboxed volume by running `sql`.
@@ -74,7 +68,7 @@ impl Volume {
         if let Some(changes) = &execution.changes {
             self.connection.confirm_changes(self.source.apply_pages(changes).unwrap());
             self.lsn += 1;
-            self.history.apply_commit(self.lsn, &execution.rowid_changes);
+            self.history.apply_commit(self.lsn, execution.keys.clone());
         }
     }
 
@@ -100,10 +94,10 @@ impl Volume {
 
     /// `base_lsn` is the snapshot that `script` was recorded on.
     fn submit_script_from(&mut self, script: &Script, base_lsn: Lsn) -> Result<Execution> {
-        let reused_rowids = self.history.find_reused_since(base_lsn);
+        let row_fates = self.history.find_fates(base_lsn);
         let uploaded =
             postcard::from_bytes(&postcard::to_stdvec(&script.to_wire()).unwrap()).unwrap();
-        self.run_script(&uploaded, &RunOptions { reused_rowids, ..RunMode::Verify.into() })
+        self.run_script(&uploaded, &RunOptions { row_fates, ..RunMode::Verify.into() })
             .map_err(|error| script.explain_conflict(error))
     }
 

@@ -287,7 +287,7 @@ fn strict_transaction_that_outgrows_a_script_is_kept_as_pages() {
     assert_eq!(device.read_value("SELECT count(*) FROM note"), 2000.into());
     device.set_offline(false);
     assert_eq!(device.sync().unwrap().committed.len(), 1);
-    assert_eq!(volume.read_verified("SELECT max(id) FROM note"), 2000.into());
+    assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 2000.into());
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl SchemaEffects {
             [&current, script].map(|it| it.write_set.details.schema_cookie);
         if cookie.is_none()
             || cookie != recorded_cookie
+            || script.has_unknown_triggers
             || script.statements.iter().any(|it| it.sql == RowRole::UNKNOWN_TRIGGERS_SQL)
         {
             return Ok(None);

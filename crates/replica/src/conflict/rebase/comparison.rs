@@ -16,10 +16,12 @@ use crate::{
     conflict::{
         Layer, RowCause, RowConflict, compute_cell_hash,
         deviations::Deviation,
+        edits::find_new_key,
+        encode_row_key,
         listing::FailedWrite,
+        parents::ParentComparison,
         reads::compare_results,
         recording::{Recording, iterate_tables},
-        reuse::ParentComparison,
         rewrite::{Form, is_query},
         rowids::MovedRowids,
         run::{Planner, StatementRun},
@@ -90,6 +92,13 @@ impl Rebase<'_, '_> {
                 rebased.digests.extend(result.as_ref().map(|result| result.digest));
                 query.statement.expect = Some(Expectation { result, ..Expectation::default() });
             }
+            if let Some(basis) = &query.basis {
+                let rows = self.refusals.describe_token_rows(self.scratch, basis)?;
+                if let Some(choice) = self.choice {
+                    self.refusals.accept_rows(choice, &rows, &mut query.basis);
+                }
+                rebased.rows.extend(rows);
+            }
         }
         Ok(())
     }
@@ -150,7 +159,7 @@ impl Rebase<'_, '_> {
             history.add_recorded(&merge_listed_changes(original.iterate_changes()));
             history
         });
-        let (mut has_accepted_parents, mut vacated) = (true, VacatedKeys::default());
+        let (mut vacated, mut own_keys) = (VacatedKeys::default(), BTreeSet::new());
         for run in write_run.iterate_statements(original) {
             let names_moved_rowid = run.rewriting.expected_changes.iter().any(|it| {
                 let is_renumberable = it.source == ChangeSource::View
@@ -198,10 +207,22 @@ impl Rebase<'_, '_> {
             }
             let new = &mut recorded.statements[run.rewriting.indexes.clone()];
             is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
-            let (reuses, choice, histories) =
-                (&self.reuses, self.choice, [&self.history, &history]);
-            has_accepted_parents &= ParentComparison { reuses, choice, write, histories }
-                .compare_parents(&run, new, &mut rebased.rows);
+            let (refusals, choice, histories) =
+                (&self.refusals, self.choice, [&self.history, &history]);
+            ParentComparison { refusals, choice, write, histories }.compare_parents(
+                &run,
+                new,
+                &mut rebased.rows,
+            );
+            for change in
+                run.iterate_new_changes().filter(|change| change.source != ChangeSource::Index)
+            {
+                if !own_keys.contains(&encode_row_key(&change.table, &change.key)) {
+                    rebased.rows.extend(refusals.describe_changed_row(change));
+                }
+                let key = find_new_key(change).unwrap_or_else(|| change.key.clone());
+                own_keys.insert(encode_row_key(&change.table, &key));
+            }
         }
         if moved.contains_any(&write.named_rowids) {
             bail!(Conflict, "another row has a rowid that a later statement or write may name");
@@ -211,8 +232,9 @@ impl Rebase<'_, '_> {
         if is_changed || !rebased.rows.is_empty() {
             recorded.write_set.details.unshown_cells = inherited_cells.into_iter().collect();
             recorded.write_set.details.unproven_rows = rebased.list_unproven_rows();
-            let reuse_check = self.reuses.advance_check(write).filter(|_| has_accepted_parents);
-            recorded.reuse_check = reuse_check.unwrap_or(recorded.reuse_check);
+            if let Some(choice) = self.choice {
+                self.refusals.accept_rows(choice, &rebased.rows, &mut recorded.basis);
+            }
             rebased.replacement = Replacement::Script(Box::new(recorded), WriteMode::Checked);
         }
         Ok(history)

@@ -33,7 +33,7 @@ pub enum RowRole {
 }
 
 impl RowRole {
-    /// A statement of a script whose effects may come from a trigger outside the schema.
+    /// The statement by which release 0.3.0 stored `Script::has_unknown_triggers`.
     pub const UNKNOWN_TRIGGERS_SQL: &str = "SELECT 1 AS has_unknown_triggers";
 
     /// Returns the comment to append to the statement.
