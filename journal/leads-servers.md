@@ -9,7 +9,7 @@ on the code before its fix.
 | --- | --- | --- | --- |
 | An outdated copy of the cluster's own bucket | One node was ready on the copy and wrote only there. The cluster then did not restart | A copy has the claim too. Changed storage settings now need evidence (`locations.rs`). A changed route to the same bucket costs 6 s | `identity/node_uses_outdated_copy_of_bucket` |
 | Stores have no cluster id | See K273 | | |
-| A disk of 0.1.0 has no cluster id | Both healthy nodes of the rebuilt cluster exited | A node that has once stored the id is refused without it. So is the cluster's own disk from before the upgrade. One that returns *at* the upgrade is not noticed | `identity/disk_of_first_release_joins_rebuilt_cluster` |
+| A disk of 0.1.0 has no cluster id | Both healthy nodes of the rebuilt cluster exited | A node that has once stored the id is refused without it. So is the cluster's own disk from before the upgrade. One that returned *at* the upgrade halted the cluster, also after its removal. Now only a cluster that had no id at its upgrade admits such a disk | `identity/disk_of_first_release_joins_rebuilt_cluster` |
 | Forcing one backup twice reuses an era; a rebuild picks a checkpoint from before a force | The rebuild exited 0 without the second force's volume | A forced shard halts if its era has a checkpoint, and a force without an election yields to a peer's | `identity/backup_forced_twice_reuses_era`, `second_force_of_one_disk_adopts_the_log_of_the_first` |
 | Management calls send no volume id | A retry changed the re-created volume | The call first reads the id, in one more round trip | `retry_does_not_change_a_successor_of_its_volume` |
 | `has_all_slots` is set for imports | See K283 | | |

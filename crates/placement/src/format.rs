@@ -53,6 +53,7 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
 pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
     let mut topology: Topology = decode_value(data)?;
     if data[0] < 3 {
+        topology.admits_disks_without_id = topology.cluster_id.is_none();
         topology.confirm_addresses();
         for id in topology.recent_change_ids.iter_ids() {
             topology.storage.start_ids.insert_id(*id, ());

@@ -78,6 +78,7 @@ impl PeerGuard {
         let bootstrap_ids = &topology.bootstrap_ids;
         let has_stored_id = |node_id| match self.directory.get_cluster_id() {
             _ if !bootstrap_ids.is_empty() => None,
+            Some(_) if !topology.admits_disks_without_id => Some(true),
             Some(_) => topology.storage.directories.has_node(node_id).then_some(true),
             None => (node_id == self.node_id && self.directory.has_cluster_data()).then_some(false),
         };

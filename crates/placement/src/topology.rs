@@ -141,6 +141,9 @@ pub struct Topology {
     /// Relates `revoked_devices` to the records in object storage.
     #[serde(with = "added_field")]
     pub revocations: RevocationState,
+    /// Whether the cluster had no id at its upgrade, so that a disk without one may belong to it.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub admits_disks_without_id: bool,
 }
 
 /// An operator's request. Repeating one has no further effect.

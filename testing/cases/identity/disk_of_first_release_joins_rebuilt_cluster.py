@@ -1,5 +1,5 @@
-"""Input: the nodes of a 0.1.0 cluster are lost. Release 0.2.0 rebuilds it, and is upgraded. Then node3
-starts on its 0.1.0 disk, which has no cluster id.
+"""Input: the nodes of a 0.1.0 cluster are lost. Release 0.2.0 rebuilds it, and is upgraded. node3
+starts on its 0.1.0 disk, which has no cluster id, at the upgrade and again after it.
 Expected: (P1.3) that node is refused, and the others serve every commit.
 Fault: its higher terms replace the logs of the rebuilt cluster.
 """
@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import time
 
-from support import check_result, exit_with_status
+from support import EXECUTABLE, check_result, exit_with_status
 from support_operator import Deployment, get_release_directory
 
 deployment = Deployment(executable=get_release_directory() / "lazypage")
@@ -33,21 +33,32 @@ deployment.move_node_directories()
 deployment.executable = get_release_directory().with_name("release-0.2.0") / "lazypage"
 assert deployment.start_machines("--bootstrap")
 run_release_client("cluster", "rebuild")
-deployment.upgrade_servers()
-assert deployment.run_sql("jobs", "INSERT INTO job VALUES ('first')") == []
-deployment.run_client("gc", "jobs", check=True)
+sql = "INSERT INTO job VALUES ('first')"
+run_release_client("sql", "jobs", sql, "--replica", deployment.create_path())
+run_release_client("gc", "jobs")
+deployment.stop_machines()
+deployment.executable = EXECUTABLE
 
-for name, is_old in (("control: an empty disk", False), ("the disk of 0.1.0", True)):
-    assert deployment.wait_until_ready()
-    deployment.kill_machines(3)
+
+def check_start_of_node3(name: str, is_old: bool) -> None:
+    is_upgrade = not deployment.processes
     shutil.rmtree(node_directory)
     if is_old:
-        old_directory.rename(node_directory)
-    deployment.start_machine(3)
+        shutil.copytree(old_directory, node_directory)
+    for machine_id in {1, 2, 3} - deployment.processes.keys():
+        deployment.start_machine(machine_id)
     time.sleep(10)  # Its recovery, and elections.
+    if is_upgrade:  # No leader has demoted node3.
+        deployment.run_client("cluster", "recover", "--lost-node=node3", "--timeout=20s")
     rows = deployment.run_sql("jobs", "SELECT * FROM job", "--timeout=20s")
-    exit_codes = [deployment.processes[it].poll() for it in (1, 2)]
-    is_accepted = is_old and deployment.is_node_ready(3)
-    is_correct = rows == [["first"]] and exit_codes == [None, None] and not is_accepted
-    check_result(name, is_correct, f"{rows}, {exit_codes=}, {is_accepted=}")
+    exit_codes = [deployment.processes[machine_id].poll() for machine_id in (1, 2)]
+    is_ready = deployment.is_node_ready(3) if is_old else deployment.wait_until_ready()
+    is_correct = rows == [["first"]] and exit_codes == [None, None] and is_ready != is_old
+    check_result(name, is_correct, f"{rows}, {exit_codes=}, {is_ready=}")
+    deployment.kill_machines(3)
+
+
+check_start_of_node3("the disk of 0.1.0 at the upgrade", True)
+check_start_of_node3("an empty disk", False)
+check_start_of_node3("the disk of 0.1.0 after the upgrade", True)
 exit_with_status()
