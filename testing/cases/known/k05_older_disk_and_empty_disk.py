@@ -27,8 +27,10 @@ def run_scenario(is_rolled_back):
         image.rename(cluster.get_disk(restored_id))
     cluster.start_nodes()
     assert cluster.insert_job("other", timeout=20)
-    _, error = capture_error(replica.execute, "INSERT INTO job(name) VALUES ('third')")
-    return cluster.read_job_names(), type(error).__name__
+    _, error = capture_error(
+        replica.execute, "INSERT INTO job(name) VALUES ('third')", mode="script"
+    )
+    return cluster.read_job_names(), error and error.kind
 
 
 names, _ = run_scenario(is_rolled_back=False)
