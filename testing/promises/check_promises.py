@@ -78,16 +78,17 @@ from network import SlowRelay
 REQUIRED_COUNTS = (
     "acknowledgements checked",
     "bank totals checked",
-    "conflict listings checked",
     "finals compared with the model",
     "overwrites checked",
     "preconditions checked",
     "queued writes checked",
     "reads compared with the model",
     "reads of own writes checked",
-    "returned rowids checked",
     "syncs checked",
 )
+# These occur about 20 times a minute, so only a run of LONG_RUN_SECONDS requires them.
+RARE_COUNTS = ("conflict listings checked", "returned rowids checked")
+LONG_RUN_SECONDS = 120
 
 
 def print_fault_statistics(events: list[Event]) -> None:
@@ -137,6 +138,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--check-only", action="store_true", help="check --output-directory again")
     parser.add_argument("--node-count", type=int, choices=(3, 4, 5), default=3)
+    parser.add_argument("--zones", action="store_true", help="put machine N in zone N %% 3")
     parser.add_argument(
         "--ignore",
         nargs="+",
@@ -193,7 +195,8 @@ def run_main() -> int:
             print(f"VIOLATION {violation.kind}: {violation.message}")
     detections = run_self_test()
     undetected_kinds = [kind for kind, is_detected in detections.items() if not is_detected]
-    zero_counts = [name for name in REQUIRED_COUNTS if not counts[name]]
+    required_counts = REQUIRED_COUNTS + RARE_COUNTS * (options.duration >= LONG_RUN_SECONDS)
+    zero_counts = [name for name in required_counts if not counts[name]]
     has_passed = set(kind_counts) <= set(options.ignore) and not undetected_kinds + zero_counts
     if zero_counts:
         print(f"the history has a count of 0 for {zero_counts}")

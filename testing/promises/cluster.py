@@ -13,6 +13,7 @@ from common import (
     SHARD_COUNT,
     STORES,
     Event,
+    get_zone,
     wait_until,
 )
 
@@ -63,6 +64,8 @@ class Cluster:
                 f"base_port = {self.get_port(name)}",
                 f'roles = ["{name[:-1]}"]',
             ]
+            if self.options.zones:
+                lines.append(f'zone = "{get_zone(name)}"')
         if self.options.weed:
             lines += [
                 "[s3]",

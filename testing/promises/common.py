@@ -88,6 +88,10 @@ WRONG_PARENT_QUERY = (
 OPERATION_ID_PATTERN = re.compile(r"INTO journal \(operation_id\) \w+ \('([^']+)'\)")
 
 
+def get_zone(server_name: str) -> str:
+    return f"zone{int(server_name[-1]) % 3}"
+
+
 def generate_bytes(key: str, byte_count: int) -> bytes:
     return hashlib.shake_128(key.encode()).digest(byte_count)
 

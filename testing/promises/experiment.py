@@ -35,6 +35,7 @@ from common import (
     WRONG_PARENT_QUERY,
     Event,
     create_database,
+    get_zone,
     inspect_export,
     wait_until,
 )
@@ -67,6 +68,10 @@ COMBINED_FAULTS = [
     "two_nodes_kill",
     "machine_wipe",
     "machine_rollback",
+    "zone_kill",
+    "zone_pause",
+    "zone_wipe",
+    "recover_without_zone",
     "all_stores_pause",
     "all_stores_kill",
     "kill_during_recovery",
@@ -85,7 +90,7 @@ COMBINED_FAULTS = [
     "kill_during_drain",
     "wipe_during_drain",
 ]
-STORE_DISK_FAULT_PATTERN = re.compile("(store|machine)_(wipe|rollback|corrupt)|.*_replacement")
+STORE_DISK_FAULT_PATTERN = re.compile("(store|machine|zone)_(wipe|rollback|corrupt)|.*_replacement")
 # The documentation permits a halt after the first three, and lost commits after the last.
 OPTIONAL_FAULTS = [
     "all_kill_one_wipe",
@@ -459,6 +464,7 @@ class Experiment:
             "node": [node],
             "store": [store],
             "machine": [node, store],
+            "zone": [name for name in NODES + STORES if get_zone(name) == get_zone(node)],
             "two_nodes": [node, other_node],
             "all_stores": cluster.stores,
             "all": NODES + cluster.stores if not self.options.weed else NODES,
@@ -485,11 +491,12 @@ class Experiment:
             cluster.stop_servers([other_node])
             cluster.start_server(other_node)
             time.sleep(self.random.uniform(0, hold_seconds))
-        elif fault == "recover_without_node":
-            cluster.stop_servers(NODES)
-            for name in set(NODES) - {node}:
+        elif scope == "recover_without":
+            cluster.stop_servers({*NODES, *scopes[action]})
+            for name in set(NODES) - set(scopes[action]):
                 cluster.start_server(name)
-            arguments = ("cluster", "recover", "--lost-node", node)
+            flags = [f"--lost-node={name}" for name in scopes[action] if name in NODES]
+            arguments = ("cluster", "recover", *flags)
             if not wait_until(
                 lambda: "error" not in cluster.run_command(*arguments, timeout="20s"), 60
             ):
@@ -640,6 +647,8 @@ class Experiment:
                 for fault in faults
                 if fault == "all_stores_pause" or not re.search("stor(e|age)|machine|disk", fault)
             ]
+        if self.options.weed or not self.options.zones:
+            faults = [fault for fault in faults if "zone" not in fault]
         if len(NODES) == 3:
             faults = [fault for fault in faults if not fault.endswith("_drain")]
         disk_owners = NODES if self.options.weed else NODES + STORES
