@@ -36,4 +36,9 @@ kept purged bytes. `known/k20_remaining_halts` shows that write and the crash of
 
 **A regression,** found by a model tester of the change: a briefly paused voter was demoted, and the stopping node left two
 healthy ones without a quorum (`followup/pause_during_graceful_stop_halts_shard`). A demotion is now hastened only if the
-voter refuses connections. So (a) remains for a machine that has lost power.
+voter refuses connections. So in release 0.3.0, (a) remained for a machine that had lost power.
+
+**Release 0.4.0.** A stopping node now also waits for a voter that is merely silent, until it answers or the usual `demotion_timeout`
+demotes it. The limit is 8 s (`halts/graceful_restart_beside_silent_node_halts`). `cluster recover` accepts several lost nodes
+(`halts/recover_refuses_two_lost_nodes`). Its safety rule is unchanged: intact logs of at least half of each voter set must answer, and
+these intersect every quorum.

@@ -301,14 +301,14 @@ impl GroupHandle {
         *resumes_at = (*resumes_at).max(Some(Instant::now() + duration));
     }
 
-    /// For the next ten heartbeat intervals, lets the replica recover without the report of
-    /// `node_id`. If that node is one of only two voters, a learner is elected in its position.
+    /// For the next ten heartbeat intervals, lets the replica recover without the reports of
+    /// `node_ids`. If one of them is one of only two voters, a learner is elected in its position.
     ///
-    /// The caller asserts that no other disk of the group is an older copy, which only that report
+    /// The caller asserts that no other disk of the group is an older copy, which only those reports
     /// could reveal.
-    pub fn declare_node_lost(&self, node_id: NodeId) {
+    pub fn declare_nodes_lost(&self, node_ids: BTreeSet<NodeId>) {
         let duration = self.host.config.heartbeat_interval * LOST_NODE_INTERVALS;
-        self.replica.settings.lock().lost_node = Some((node_id, Instant::now() + duration));
+        self.replica.settings.lock().lost_nodes = Some((node_ids, Instant::now() + duration));
     }
 
     /// Replaces [`GroupOptions::seed_nodes`] for a recovery that is in progress.

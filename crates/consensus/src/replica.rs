@@ -1,5 +1,6 @@
 //! The life cycle of a local replica: recovery, the load of its snapshot, and then Raft.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::applied::LoadedState;
@@ -75,7 +76,7 @@ impl GroupReplica {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        let lost_node = self.get_lost_node(context);
+        let lost_nodes = self.list_lost_nodes(context);
         if self.get_running().is_none() {
             // They were queued while an earlier incarnation served.
             self.shared.proposals.refuse_all();
@@ -86,7 +87,7 @@ impl GroupReplica {
             Phase::Idle => self.phase = Phase::Recovering(Recovery::new(context).into()),
             Phase::Recovering(_) | Phase::LoadingSnapshot(_) => {}
             Phase::Running(running, bound_monitor) => {
-                running.set_lost_node(context, lost_node);
+                running.set_lost_nodes(context, &lost_nodes);
                 running.handle_tick(context);
                 let blocker = bound_monitor.handle_tick(context);
                 self.publish_blocker(blocker);
@@ -120,16 +121,18 @@ impl GroupReplica {
         (self.phase, self.requested_load) = (Phase::Abandoned { tick_count: 0 }, None);
     }
 
-    fn get_lost_node(&self, context: &Context) -> Option<NodeId> {
-        let (node_id, expiry_time) = self.shared.settings.lock().lost_node?;
-        (context.now < expiry_time).then_some(node_id)
+    fn list_lost_nodes(&self, context: &Context) -> BTreeSet<NodeId> {
+        match &self.shared.settings.lock().lost_nodes {
+            Some((node_ids, expiry_time)) if context.now < *expiry_time => node_ids.clone(),
+            _ => BTreeSet::new(),
+        }
     }
 
     fn advance_recovery(&mut self, context: &mut Context) {
-        let lost_node = self.get_lost_node(context);
+        let lost_nodes = self.list_lost_nodes(context);
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let seed_nodes = self.shared.settings.lock().seed_nodes.clone();
-        if !recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_node) {
+        if !recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_nodes) {
             let blocker = recovery.send_queries(context, &seed_nodes);
             return self.publish_blocker(blocker);
         }

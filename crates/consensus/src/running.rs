@@ -1,6 +1,6 @@
 //! A replica after its recovery: it connects Raft to the state machine and to the waiting callers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
@@ -209,11 +209,11 @@ impl RunningReplica {
         log_ids.filter(|log_id| !markers.ensure_stored(*log_id)).count() == 0
     }
 
-    /// Lets an election replace `lost_node`, once each membership that it may hold has a marker.
+    /// Lets an election replace one of `lost_nodes`, once each membership that it may hold has a marker.
     /// It may lack the newest one, since one of two voters stores a change before the other.
-    pub fn set_lost_node(&mut self, context: &Context, lost_node: Option<NodeId>) {
+    pub fn set_lost_nodes(&mut self, context: &Context, lost_nodes: &BTreeSet<NodeId>) {
         let configuration = &self.raft.get_membership().configuration;
-        let lost_node = lost_node.filter(|node_id| {
+        let lost_node = lost_nodes.iter().copied().find(|node_id| {
             configuration.needs_voter(*node_id) && {
                 let memberships =
                     context.read_log(|log| Vec::from_iter(log.iter_memberships().take(2)));

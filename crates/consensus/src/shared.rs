@@ -21,8 +21,8 @@ pub(crate) struct Settings {
     pub preferred_leader: Option<NodeId>,
     /// Before this time, leadership is not transferred to the preferred leader.
     pub balancing_resumes_at: Option<Instant>,
-    /// The node that an operator has declared lost, and when that declaration expires.
-    pub lost_node: Option<(NodeId, Instant)>,
+    /// The nodes that an operator has declared lost, and when that declaration expires.
+    pub lost_nodes: Option<(BTreeSet<NodeId>, Instant)>,
 }
 
 /// What changes too often to be part of the status.

@@ -36,7 +36,7 @@ async fn either_voter_recovers_from_the_other_alone() {
             Some(RecoveryBlocker::MissingVoters([3].into()))
         );
         wait_until(|| {
-            replica.declare_node_lost(3);
+            replica.declare_nodes_lost([3].into());
             replica.get_status().is_recovered
         })
         .await;
@@ -122,7 +122,7 @@ async fn lose_node_1(is_node_2_wiped: bool) -> Fixture {
     fixture.restart_node(3).await;
     fixture.assert_halted(&[2, 3]).await;
     for node_id in [2, 3] {
-        fixture.replicas[&node_id].declare_node_lost(1);
+        fixture.replicas[&node_id].declare_nodes_lost([1].into());
     }
     fixture
 }
@@ -151,7 +151,7 @@ async fn learner_replaces_a_lost_one_of_two_voters() {
         fixture.assert_halted(&[survivor_id, 3]).await;
         let survivors = [survivor_id, 3].map(|node_id| fixture.replicas[&node_id].clone());
         wait_until(|| {
-            survivors.iter().for_each(|replica| replica.declare_node_lost(lost_id));
+            survivors.iter().for_each(|replica| replica.declare_nodes_lost([lost_id].into()));
             survivors.iter().any(|replica| replica.get_status().is_serving)
         })
         .await;

@@ -42,7 +42,7 @@ async fn replaced_voter_and_an_empty_disk_wait_for_the_substitute() {
     fixture.replicas[&1].demote_voter(3).await.unwrap();
     fixture.cluster.crash_node(2).await;
     wait_until(|| {
-        [1, 3].iter().for_each(|node_id| fixture.replicas[node_id].declare_node_lost(2));
+        [1, 3].iter().for_each(|node_id| fixture.replicas[node_id].declare_nodes_lost([2].into()));
         fixture.replicas[&1].get_status().membership.voters == [1, 3].into()
     })
     .await;

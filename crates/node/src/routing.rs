@@ -13,7 +13,7 @@ use lazypage_core::{
     Result, bail, error,
     wire::{ClusterOperation, Envelope, Frame, Operation, Request, decode_envelope},
 };
-use lazypage_placement::LostNode;
+use lazypage_placement::LostNodes;
 use lazypage_shard::Shard;
 use lazypage_transport::{
     find_shard_id,
@@ -130,7 +130,7 @@ fn can_authorize(node: &Node, request: &Request) -> bool {
     node.topology.knows_revocations()
         || is_status_request(request)
         || matches!(request, Request::Cluster(ClusterOperation::ChangeTopology { json, .. })
-            if serde_json::from_str::<LostNode>(json).is_ok())
+            if serde_json::from_str::<LostNodes>(json).is_ok())
 }
 
 fn is_status_request(request: &Request) -> bool {

@@ -9,7 +9,7 @@ use std::{
 use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
 use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
-use lazypage_placement::{Change, Directory, LostNode, NodeAddress, Placement, ShardHost};
+use lazypage_placement::{Change, Directory, LostNodes, NodeAddress, Placement, ShardHost};
 use lazypage_shard::{Shard, ShardConfig};
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
@@ -192,23 +192,26 @@ impl Topology {
         self.submit_change(id, change).await
     }
 
-    /// Carries out the [`Change`] or the [`LostNode`] in `json`.
+    /// Carries out the [`Change`] or the [`LostNodes`] in `json`.
     pub async fn change_topology(&self, id: TransactionId, json: &str) -> Result<()> {
-        if let Ok(LostNode { lost_node_name }) = serde_json::from_str(json) {
-            return self.recover_without_node(&lost_node_name).await;
+        if let Ok(LostNodes { lost_node_names }) = serde_json::from_str(json) {
+            return self.recover_without_nodes(&lost_node_names).await;
         }
         let change = serde_json::from_str(json)
             .map_err(|error| error!(InvalidArgument, "invalid topology change: {error}"))?;
         self.submit_change(id, change).await
     }
 
-    async fn recover_without_node(&self, name: &str) -> Result<()> {
-        let node_ids = self.directory.list_nodes().into_iter();
-        let address = (node_ids.filter_map(|id| self.directory.get_address(id)))
-            .find(|address| address.name == name)
-            .ok_or_else(|| error!(InvalidArgument, "no node is named {name:?}"))?;
-        tracing::warn!(name, "an operator has declared a node lost");
-        self.placement.recover_without_node(address.id).await.map_err(convert_placement_error)
+    async fn recover_without_nodes(&self, names: &[String]) -> Result<()> {
+        let find_node = |name: &String| {
+            let node_ids = self.directory.list_nodes().into_iter();
+            (node_ids.filter_map(|id| self.directory.get_address(id)))
+                .find_map(|address| (address.name == *name).then_some(address.id))
+                .ok_or_else(|| error!(InvalidArgument, "no node is named {name:?}"))
+        };
+        let node_ids = names.iter().map(find_node).collect::<Result<_>>()?;
+        tracing::warn!(?names, "an operator has declared nodes lost");
+        self.placement.recover_without_nodes(node_ids).await.map_err(convert_placement_error)
     }
 
     async fn submit_change(&self, id: TransactionId, change: Change) -> Result<()> {

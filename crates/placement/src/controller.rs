@@ -89,7 +89,7 @@ impl Controller {
             Operation::GetReplicaStatus(_)
             | Operation::ListReplicas
             | Operation::HastenDemotion
-            | Operation::DeclareNodeLost(_) => return Outcome::ReplicaStatus(None),
+            | Operation::DeclareNodesLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
                 // A refusal is committed too.
                 let mut result = Ok(());

@@ -42,7 +42,7 @@ pub use load_balancer::LoadBalancer;
 pub use locations::{
     Directories, DirectoryReport, StorageAddress, StorageAddresses, StorageEvidence,
 };
-pub use lost_node::LostNode;
+pub use lost_node::LostNodes;
 pub use peer_guard::PeerGuard;
 pub use planner::{Observation, plan_topology};
 pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};

@@ -1,65 +1,75 @@
-//! The checks of the operator's recovery without one lost node. They perform no I/O.
+//! The checks of the operator's recovery without lost nodes. They perform no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_consensus::{GroupId, GroupStatus, NodeId, RecoveryBlocker};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, METADATA_GROUP_ID, Topology};
+use crate::{Assignment, Error, METADATA_GROUP_ID, Topology};
 
-/// An operator's request for [`crate::Placement::recover_without_node`].
+/// An operator's request for [`crate::Placement::recover_without_nodes`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct LostNode {
-    /// The process name of the node.
-    pub lost_node_name: String,
+pub struct LostNodes {
+    /// The process names of the nodes.
+    pub lost_node_names: Vec<String>,
 }
 
 /// The replicas of each node that answered.
 pub(crate) type Answers = BTreeMap<NodeId, BTreeMap<GroupId, GroupStatus>>;
 
-/// Lists the other nodes that share a group with `lost_node`.
+fn has_any_host(assignment: &Assignment, node_ids: &BTreeSet<NodeId>) -> bool {
+    node_ids.iter().any(|node_id| assignment.has_host(*node_id))
+}
+
+/// Lists the other nodes that share a group with `lost_nodes`.
 pub(crate) fn list_survivors(
     topology: &Topology,
-    lost_node: NodeId,
+    lost_nodes: &BTreeSet<NodeId>,
 ) -> Result<BTreeSet<NodeId>, Error> {
     if topology.version == 0 {
         return Err(Error::Unavailable("this node has not learnt the topology".into()));
     }
-    let groups = topology.groups.values().filter(|assignment| assignment.has_host(lost_node));
-    Ok(groups.flat_map(|it| it.list_hosts()).filter(|node_id| *node_id != lost_node).collect())
+    let groups = topology.groups.values().filter(|assignment| has_any_host(assignment, lost_nodes));
+    Ok(groups
+        .flat_map(|it| it.list_hosts())
+        .filter(|node_id| !lost_nodes.contains(node_id))
+        .collect())
 }
 
-/// Checks that every survivor answered, and that `lost_node` did not.
+/// Checks that every survivor answered, and that `lost_nodes` did not.
 pub(crate) fn check_answers(
     survivors: &BTreeSet<NodeId>,
-    lost_node: NodeId,
+    lost_nodes: &BTreeSet<NodeId>,
     answers: &Answers,
 ) -> Result<(), Error> {
-    if answers.contains_key(&lost_node) {
+    if let Some(lost_node) = lost_nodes.iter().find(|node_id| answers.contains_key(node_id)) {
         return Err(Error::Refused(format!("node {lost_node} is running, so it is not lost")));
     }
     match survivors.iter().find(|node_id| !answers.contains_key(node_id)) {
         Some(node_id) => Err(Error::Unavailable(format!(
-            "node {node_id} shares a group with node {lost_node} and does not answer; start it"
+            "node {node_id} shares a group with a lost node and does not answer; start it, or \
+             declare it lost too"
         ))),
         None => Ok(()),
     }
 }
 
-/// Checks that each group of `lost_node` serves, has recovered and does not need that node.
+/// Checks that each group of `lost_nodes` serves, has recovered and does not need those nodes.
 pub(crate) fn check_completion(
     topology: &Topology,
-    lost_node: NodeId,
+    lost_nodes: &BTreeSet<NodeId>,
     answers: &Answers,
 ) -> Result<(), Error> {
-    for (group_id, assignment) in topology.groups.iter().filter(|(_, it)| it.has_host(lost_node)) {
+    for (group_id, assignment) in
+        topology.groups.iter().filter(|(_, assignment)| has_any_host(assignment, lost_nodes))
+    {
         let replicas = assignment.replicas.iter().filter_map(|id| answers.get(id)?.get(group_id));
         let all_replicas = || answers.values().filter_map(|replicas| replicas.get(group_id));
         let is_independent = |status: &GroupStatus| {
             status.is_serving
                 && status.membership.is_committed
-                && !status.membership.voters.contains(&lost_node)
+                && status.membership.voters.is_disjoint(lost_nodes)
         };
         if all_replicas().any(is_independent) && replicas.clone().all(|it| it.is_recovered) {
             continue;
@@ -79,7 +89,7 @@ pub(crate) fn check_completion(
             Some(blocker) => format!(": {blocker}"),
         };
         return Err(Error::Unavailable(format!(
-            "{name} has not recovered without node {lost_node}{reason}"
+            "{name} has not recovered without nodes {lost_nodes:?}{reason}"
         )));
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! The messages between a node and the controller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lazypage_consensus::{GroupId, GroupMetrics, GroupStatus, NodeId};
@@ -65,8 +65,8 @@ pub(crate) enum Operation {
     GetReplicaStatus(GroupId),
     /// Asks the receiver for the status of all its replicas.
     ListReplicas,
-    /// Like `ListReplicas`, after telling the replicas that the node is lost.
-    DeclareNodeLost(NodeId),
+    /// Like `ListReplicas`, after telling the replicas that the nodes are lost.
+    DeclareNodesLost(BTreeSet<NodeId>),
     Update(Update),
     /// Like `ListReplicas`, after shortening the receiver's demotion timeout for a moment.
     HastenDemotion,

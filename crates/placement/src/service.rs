@@ -27,7 +27,7 @@ use crate::{
 /// How long an operator's request is retried while the metadata group has no leader.
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping node waits for demotions. It covers an election and the hastened timeout.
-const STOP_DEMOTION_TIMEOUT: Duration = Duration::from_secs(4);
+const STOP_DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The owner of the node's shard replicas.
@@ -157,24 +157,26 @@ impl Placement {
         self.0.agent.is_ready()
     }
 
-    /// Lets the groups of the lost node `node_id` continue on their other replicas, and waits until
-    /// each has a leader and has demoted that node. It does not need the metadata group.
+    /// Lets the groups of `lost_nodes` continue on their other replicas, and waits until
+    /// each has a leader and has demoted those nodes. It does not need the metadata group.
     ///
     /// No commit is lost unless another disk of a group is an older copy.
-    pub async fn recover_without_node(&self, node_id: NodeId) -> Result<(), Error> {
+    pub async fn recover_without_nodes(&self, lost_nodes: BTreeSet<NodeId>) -> Result<(), Error> {
         let service = &self.0;
         let topology = service.agent.directory.get_topology();
         let deadline = Instant::now() + OPERATOR_TIMEOUT;
-        let survivors = lost_node::list_survivors(&topology, node_id)?;
-        let all_nodes = survivors.iter().copied().chain([node_id]);
+        let survivors = lost_node::list_survivors(&topology, &lost_nodes)?;
+        let all_nodes = survivors.union(&lost_nodes).copied();
         let answers = service.query_nodes(all_nodes, Operation::ListReplicas).await;
-        lost_node::check_answers(&survivors, node_id, &answers)?;
+        lost_node::check_answers(&survivors, &lost_nodes, &answers)?;
         loop {
             // A group may get new replicas meanwhile, and one of those may lead it.
             let topology = service.agent.directory.get_topology();
-            let survivors = lost_node::list_survivors(&topology, node_id)?.into_iter();
-            let answers = service.query_nodes(survivors, Operation::DeclareNodeLost(node_id)).await;
-            match lost_node::check_completion(&topology, node_id, &answers) {
+            let survivors = lost_node::list_survivors(&topology, &lost_nodes)?.into_iter();
+            let answers = service
+                .query_nodes(survivors, Operation::DeclareNodesLost(lost_nodes.clone()))
+                .await;
+            match lost_node::check_completion(&topology, &lost_nodes, &answers) {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY * 4).await,
                 result => return result,
             }
@@ -199,11 +201,11 @@ impl Placement {
         self.0.agent.replicas.lock().get(&group_id).map(GroupHandle::get_status)
     }
 
-    /// Has the voters that refuse connections demoted, since this node's next recovery would wait
-    /// for them. Call it before a graceful stop. It returns at once if all voters answer.
+    /// Waits until each silent voter answers or is demoted, since this node's next recovery would
+    /// wait for it. Call it before a graceful stop. It returns at once if all voters answer.
     pub async fn demote_silent_voters(&self) {
         let (service, deadline) = (&self.0, Instant::now() + STOP_DEMOTION_TIMEOUT);
-        let mut operation = Operation::ListReplicas;
+        let (mut operation, mut has_waited) = (Operation::ListReplicas, false);
         while Instant::now() < deadline {
             let reports = service.agent.build_reports().into_values();
             let memberships = Vec::from_iter(
@@ -213,20 +215,21 @@ impl Placement {
             let (start_time, duration) = (Instant::now(), service.agent.config.heartbeat_interval);
             let answers =
                 service.query_nodes_within(voters.into_iter(), operation.clone(), duration).await;
-            if start_time.elapsed() >= duration {
-                // That voter may only be paused, and is then needed for a quorum without this node.
-                return;
-            }
-            let is_hastening = matches!(operation, Operation::HastenDemotion);
             let awaits_demotion = |Membership { voters, is_committed, .. }: &Membership| {
                 let answer_count = voters.iter().filter(|id| answers.contains_key(id)).count();
                 2 * answer_count > voters.len()
-                    && (answer_count < voters.len() || (is_hastening && !is_committed))
+                    && (answer_count < voters.len() || (has_waited && !is_committed))
             };
             if !memberships.iter().any(awaits_demotion) {
                 return;
             }
-            operation = Operation::HastenDemotion;
+            // A voter that does not refuse connections may only be paused. It is then needed for a
+            // quorum without this node, so it gets the whole `demotion_timeout`.
+            operation = match start_time.elapsed() < duration {
+                true => Operation::HastenDemotion,
+                false => Operation::ListReplicas,
+            };
+            has_waited = true;
             sleep(RETRY_DELAY).await;
         }
     }
@@ -246,15 +249,17 @@ impl Service {
                 self.agent.replicas.lock().get(group_id).map(GroupHandle::get_status),
             ),
             (
-                Operation::ListReplicas | Operation::DeclareNodeLost(_) | Operation::HastenDemotion,
+                Operation::ListReplicas
+                | Operation::DeclareNodesLost(_)
+                | Operation::HastenDemotion,
                 _,
             ) => {
                 if let Operation::HastenDemotion = request.operation {
                     *self.agent.hastening_time.lock() = Some(Instant::now());
                 }
                 let replicas = self.agent.replicas.lock();
-                if let Operation::DeclareNodeLost(node_id) = request.operation {
-                    replicas.values().for_each(|group| group.declare_node_lost(node_id));
+                if let Operation::DeclareNodesLost(node_ids) = &request.operation {
+                    replicas.values().for_each(|group| group.declare_nodes_lost(node_ids.clone()));
                 }
                 Outcome::Replicas(replicas.iter().map(|(id, it)| (*id, it.get_status())).collect())
             }

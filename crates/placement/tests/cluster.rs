@@ -400,11 +400,11 @@ async fn recovery_without_a_node_fails_if_another_disk_is_lost() {
     fixture.crash_node(1).await;
     fixture.crash_node(2).await;
     let placement = fixture.get_node(3).placement;
-    let error = placement.recover_without_node(1).await.unwrap_err();
+    let error = placement.recover_without_nodes([1].into()).await.unwrap_err();
     assert!(error.to_string().contains("node 2 shares a group"), "{error}");
     fixture.cluster.get_disk(2).set_image(DiskImage::new());
     fixture.start_node(2).await;
-    let error = placement.recover_without_node(1).await.unwrap_err();
+    let error = placement.recover_without_nodes([1].into()).await.unwrap_err();
     assert!(error.to_string().contains("cluster force"), "{error}");
 }
 

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{
     local_cluster::{self, UpArguments, open_cluster, select_local_config},
     rebuild::{RebuildArguments, run_rebuild_command},
-    recovery::{ForceArguments, force_node, recover_without_node},
+    recovery::{ForceArguments, force_node, recover_without_nodes},
     server::load_deployment,
     status::report_status,
     topology::{self, TargetState},
@@ -89,9 +89,9 @@ pub enum ClusterCommand {
     /// Continue on the other nodes while they wait for a lost one. No commit is lost, unless one of
     /// their disks is an older copy
     Recover {
-        /// The node that does not return
-        #[arg(long, value_name = "NAME")]
-        lost_node: String,
+        /// A node that does not return; may be repeated
+        #[arg(long = "lost-node", value_name = "NAME", required = true)]
+        lost_nodes: Vec<String>,
         #[command(flatten)]
         target: ClusterTarget,
     },
@@ -123,10 +123,10 @@ pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) ->
         ClusterCommand::Drain(member) => change_member(global, &member, TargetState::Drained),
         ClusterCommand::Activate(member) => change_member(global, &member, TargetState::Active),
         ClusterCommand::Remove(member) => change_member(global, &member, TargetState::Removed),
-        ClusterCommand::Recover { lost_node, target } => {
+        ClusterCommand::Recover { lost_nodes, target } => {
             let cluster = target.data_dir.as_deref().map(open_cluster).transpose()?;
             let local_config = cluster.map(|cluster| select_local_config(global, &cluster));
-            recover_without_node(local_config.as_ref().unwrap_or(global), &lost_node)
+            recover_without_nodes(local_config.as_ref().unwrap_or(global), &lost_nodes)
         }
         ClusterCommand::Force { arguments, target } => {
             force_node(global, target.data_dir.as_deref(), &arguments)

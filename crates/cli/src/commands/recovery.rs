@@ -1,4 +1,4 @@
-//! The operator's recoveries. `cluster recover` continues without one node, and loses nothing.
+//! The operator's recoveries. `cluster recover` continues without lost nodes, and loses nothing.
 //! `cluster force` continues from one node, and can lose acknowledged commits.
 
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use clap::Args;
 use lazypage_cluster::Role;
-use lazypage_placement::{LostNode, METADATA_GROUP_ID};
+use lazypage_placement::{LostNodes, METADATA_GROUP_ID};
 use serde_json::json;
 
 use super::{
@@ -18,14 +18,15 @@ use crate::{
     output::{Report, UsageError},
 };
 
-/// Returns once every group of the lost node `name` serves, and has demoted that node.
-pub fn recover_without_node(global: &GlobalArguments, name: &str) -> Result<Report> {
-    let request = LostNode { lost_node_name: name.to_owned() };
+/// Returns once every group of the lost nodes `names` serves, and has demoted them.
+pub fn recover_without_nodes(global: &GlobalArguments, names: &[String]) -> Result<Report> {
+    let request = LostNodes { lost_node_names: names.to_vec() };
     global.connect_admin()?.change_topology(serde_json::to_string(&request)?)?;
     let text = format!(
-        "every shard serves without {name}. Its shards have two copies until a node replaces it."
+        "every shard serves without {}. Those shards have two copies until a node replaces the third.",
+        names.join(", ")
     );
-    Ok(Report::new(json!({ "lost_node": name }), text))
+    Ok(Report::new(json!({ "lost_node": names.first(), "lost_nodes": names }), text))
 }
 
 #[derive(Args)]

@@ -167,10 +167,10 @@ impl Recovery {
         context: &Context,
         markers: &Markers,
         seed_nodes: &BTreeSet<NodeId>,
-        lost_node: Option<NodeId>,
+        mut lost_nodes: BTreeSet<NodeId>,
     ) -> bool {
         self.blocker = None;
-        if let Some(node_id) = lost_node.filter(|it| self.get_copy_cursor(*it).is_some()) {
+        if let Some(&node_id) = lost_nodes.iter().find(|id| self.get_copy_cursor(**id).is_some()) {
             self.reports.remove_report(node_id);
         }
         if self.reports.would_discard_entries(&self.own_report) {
@@ -179,19 +179,19 @@ impl Recovery {
         }
         let Some(membership) = self.reports.get_newest_membership() else { return false };
         MarkerCheck::follow_membership(&mut self.marker_check, context, markers, membership);
-        if !self.reports.is_complete(lost_node) {
+        if !self.reports.is_complete(&lost_nodes) {
             return false;
         }
         if let Some(check) = &self.marker_check {
             let voters = membership.configuration.list_voters();
             let is_sole_voter = voters.len() == 1;
             // A lost learner may have replaced one of two voters, which only the marker reveals.
-            let lost_node = lost_node.filter(|node_id| {
+            lost_nodes.retain(|node_id| {
                 is_sole_voter || voters.contains(node_id) || check.denies_replacement()
             });
             let has_answered = |node_id| {
                 node_id == context.node_id
-                    || Some(node_id) == lost_node
+                    || lost_nodes.contains(&node_id)
                     || self.answered_nodes.contains(&node_id)
             };
             let have_members_answered = self.iter_possible_voters().all(has_answered);

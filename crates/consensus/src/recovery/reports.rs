@@ -102,16 +102,18 @@ impl Reports {
         nodes.filter(|node_id| *node_id != self.node_id).collect()
     }
 
-    /// Returns whether the reports suffice. An operator may have declared `lost_node` lost.
-    pub fn is_complete(&self, lost_node: Option<NodeId>) -> bool {
-        self.has_required_reports() || lost_node.is_some_and(|id| self.is_complete_without(id))
+    /// Returns whether the reports suffice. An operator may have declared `lost_nodes` lost.
+    pub fn is_complete(&self, lost_nodes: &BTreeSet<NodeId>) -> bool {
+        self.has_required_reports()
+            || (!lost_nodes.is_empty() && self.is_complete_without(lost_nodes))
     }
 
-    /// Returns whether all voters but `lost_node` have answered, and every quorum includes one
+    /// Returns whether all voters but `lost_nodes` have answered, and every quorum includes one
     /// whose log is intact.
-    fn is_complete_without(&self, lost_node: NodeId) -> bool {
+    fn is_complete_without(&self, lost_nodes: &BTreeSet<NodeId>) -> bool {
         let Some(membership) = self.get_newest_membership() else { return false };
-        let has_answered = |voter: &NodeId| *voter == lost_node || self.by_node.contains_key(voter);
+        let has_answered =
+            |voter: &NodeId| lost_nodes.contains(voter) || self.by_node.contains_key(voter);
         self.list_required_voters(self.is_vouching(&self.node_id)).iter().all(has_answered)
             && membership.configuration.voter_sets.iter().all(|voters| {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() >= voters.len()
@@ -250,9 +252,9 @@ mod tests {
             [(3, build_report(false)), (3, Report::default()), (4, build_report(true))]
         {
             let mut reports = Reports { node_id: 1, by_node: by_node.clone().into() };
-            assert!(!reports.is_complete(None));
+            assert!(!reports.is_complete(&BTreeSet::new()));
             reports.insert_report(node_id, report);
-            assert!(reports.is_complete(None));
+            assert!(reports.is_complete(&BTreeSet::new()));
         }
     }
 }

@@ -135,7 +135,8 @@ impl FaultInjector {
         }
         let Some(node) = world.get_node(self.choose_node(Some(node_id))) else { return };
         tracing::info!(node_id, "declaring a node lost");
-        let result = node.run_until_crash(node.placement.recover_without_node(node_id)).await;
+        let result =
+            node.run_until_crash(node.placement.recover_without_nodes([node_id].into())).await;
         tracing::info!(?result, "the recovery without a node has ended");
         world.count_event(match result {
             Some(Ok(())) => "recoveries_without_a_node",
