@@ -148,7 +148,8 @@ impl<S: PageSource> PageSource for LayeredSource<S> {
         }
         let version = self.create_version();
         merge_into_layer(&mut self.pending, pages, version)?;
-        let page_count = self.pending.as_ref().map_or(0, |layer| layer.pages.len() as u64);
+        let page_count =
+            self.pending.as_ref().map_or(0, |layer| layer.pages.count_stored_pages() as u64);
         let limit = with_environment(|environment| environment.max_dirty_page_count);
         check_limit("the number of changed pages", page_count, limit)?;
         Ok(version)

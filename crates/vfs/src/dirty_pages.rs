@@ -1,13 +1,15 @@
 //! The pages that a transaction wrote, in bounded memory.
 //!
 //! Pages are kept in memory up to the spill threshold. Further ones go to a sparse temporary file,
-//! at the offset that they have in the volume, so their only cost in memory is a bitmap.
+//! at the offset that they have in the volume, so their only cost in memory is a bitmap. A page of
+//! zeros, such as a freed one, is only a bit in another bitmap.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lazypage_core::{PageIndex, PageSet, PageSize, Result};
 
+use crate::erasure::is_zero;
 use crate::spill::{SpillFile, exceeds_memory_threshold};
 
 /// The pages that a transaction changed, and the volume's page count afterwards.
@@ -18,14 +20,16 @@ pub struct DirtyPages {
     in_memory: BTreeMap<PageIndex, Bytes>,
     /// Disjoint from the keys of `in_memory`.
     spilled: PageSet,
+    /// The pages that are all zeros. Disjoint from the others.
+    erased: PageSet,
     file: Option<SpillFile>,
 }
 
 impl DirtyPages {
     /// Creates an empty set for a volume of `page_count` pages.
     pub fn new(page_size: PageSize, page_count: u32) -> Self {
-        let (in_memory, spilled) = Default::default();
-        Self { page_size, page_count, in_memory, spilled, file: None }
+        let (in_memory, spilled, erased) = Default::default();
+        Self { page_size, page_count, in_memory, spilled, erased, file: None }
     }
 
     /// Returns the volume's page size.
@@ -41,6 +45,11 @@ impl DirtyPages {
 
     /// Returns the number of changed pages.
     pub fn len(&self) -> usize {
+        self.count_stored_pages() + self.erased.len() as usize
+    }
+
+    /// Returns the number of changed pages that are not all zeros. Only those count towards limits.
+    pub fn count_stored_pages(&self) -> usize {
         self.in_memory.len() + self.spilled.len() as usize
     }
 
@@ -51,6 +60,11 @@ impl DirtyPages {
 
     /// Returns the indexes of the changed pages.
     pub fn get_indexes(&self) -> PageSet {
+        PageSet(self.get_stored_indexes().0 | &self.erased.0)
+    }
+
+    /// Returns the indexes of the changed pages that are not all zeros.
+    pub(crate) fn get_stored_indexes(&self) -> PageSet {
         let mut indexes = self.spilled.clone();
         indexes.extend(self.in_memory.keys());
         indexes
@@ -72,6 +86,7 @@ impl DirtyPages {
             (None, Some(file)) if self.spilled.contains(index) => {
                 file.read_at(self.get_offset(index), page)?;
             }
+            _ if self.erased.contains(index) => page.fill(0),
             _ => return Ok(false),
         }
         Ok(true)
@@ -88,7 +103,10 @@ impl DirtyPages {
     pub fn insert_page(&mut self, index: PageIndex, page: Bytes) -> Result<()> {
         let memory_bytes = self.in_memory.len() as u64 * page.len() as u64;
         let must_spill = self.file.is_some() || exceeds_memory_threshold(memory_bytes);
-        if must_spill && !self.in_memory.contains_key(&index) {
+        self.erased.remove(index);
+        if is_zero(&page) {
+            self.erase_page(index);
+        } else if must_spill && !self.in_memory.contains_key(&index) {
             let offset = self.get_offset(index);
             let file = match &mut self.file {
                 Some(file) => file,
@@ -108,6 +126,7 @@ impl DirtyPages {
         if page_count < self.page_count {
             self.in_memory.split_off(&page_count);
             self.spilled.remove_range(page_count..);
+            self.erased.remove_range(page_count..);
         }
         self.page_count = page_count;
     }
@@ -128,7 +147,14 @@ impl DirtyPages {
     pub(crate) fn remove_page(&mut self, index: PageIndex) {
         if self.in_memory.remove(&index).is_none() {
             self.spilled.remove(index);
+            self.erased.remove(index);
         }
+    }
+
+    /// Sets the page `index` to zeros.
+    pub(crate) fn erase_page(&mut self, index: PageIndex) {
+        self.remove_page(index);
+        self.erased.insert(index);
     }
 
     fn get_offset(&self, index: PageIndex) -> u64 {

@@ -14,9 +14,13 @@ use std::ops::Range;
 pub const HEADER_BYTES: usize = 100;
 const PAGE_SIZE: Range<usize> = 16..18;
 const FORMAT_VERSIONS: Range<usize> = 18..20;
+const RESERVED_BYTE_COUNT: usize = 20;
 const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
+const FIRST_FREELIST_TRUNK: usize = 32;
 const SCHEMA_COOKIE: usize = 40;
+/// It is 0 without `auto_vacuum`.
+const LARGEST_ROOT_PAGE: usize = 52;
 /// The page count is valid only if this field equals the change counter.
 const VERSION_VALID_FOR: usize = 92;
 const WAL_FORMAT: u8 = 2;
@@ -40,6 +44,19 @@ fn has_valid_page_count(page: &[u8]) -> bool {
 
 pub fn read_page_count(page: &[u8]) -> u32 {
     read_field(page, PAGE_COUNT)
+}
+
+/// Returns the page size without the reserved bytes.
+pub fn read_usable_size(page: &[u8]) -> usize {
+    page.len() - usize::from(page[RESERVED_BYTE_COUNT])
+}
+
+pub fn read_first_trunk_index(page: &[u8]) -> Option<u32> {
+    read_field(page, FIRST_FREELIST_TRUNK).checked_sub(1)
+}
+
+pub fn has_auto_vacuum(page: &[u8]) -> bool {
+    read_field(page, LARGEST_ROOT_PAGE) != 0
 }
 
 /// Returns the header's encoding of `page_size`, in which 65,536 is 1.

@@ -4,9 +4,11 @@
 //! the bundled library, wasm32 and a loadable extension on SQLite 3.40 or later.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod btree;
 mod database;
 mod dirty_pages;
 mod environment;
+mod erasure;
 mod ffi;
 mod file;
 mod header;

@@ -8,12 +8,8 @@ use lazypage_core::{PageIndex, PageSet, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::PageSource;
-use crate::header::{HEADER_BYTES, read_u32};
-use crate::record::split_varint;
-
-const INTERIOR_TABLE_PAGE: u8 = 5;
-const LEAF_TABLE_PAGE: u8 = 13;
-const RESERVED_BYTES_OFFSET: usize = 20;
+use crate::btree::BtreePage;
+use crate::header::{HEADER_BYTES, read_u32, read_usable_size};
 
 /// The header's page size, reserved bytes, schema cookie and format, and text encoding.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 4] = [16..18, 20..21, 40..48, 56..60];
@@ -77,9 +73,9 @@ fn visit_linked_pages(
     mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
     mut visit_bytes: impl FnMut(&[u8]),
 ) -> Result<()> {
-    let usable_size = first_page.len() - usize::from(first_page[RESERVED_BYTES_OFFSET]);
+    let usable_size = read_usable_size(first_page);
     let mut pending = Vec::new();
-    collect_links(first_page, HEADER_BYTES, usable_size, &mut pending);
+    collect_links(0, &first_page[..usable_size], &mut pending);
     let mut visited = PageSet::default();
     let mut page = Vec::new();
     while let Some(link) = pending.pop() {
@@ -91,50 +87,21 @@ fn visit_linked_pages(
         read_page(number - 1, &mut page)?;
         visit_bytes(&page);
         match link {
-            Link::Tree(_) => _ = collect_links(&page, 0, usable_size, &mut pending),
+            Link::Tree(_) => _ = collect_links(number - 1, &page[..usable_size], &mut pending),
             Link::Overflow(_) => pending.extend(read_u32(&page, 0).map(Link::Overflow)),
         }
     }
     Ok(())
 }
 
-/// Appends the children of the b-tree page whose header is at `start`.
-fn collect_links(
-    page: &[u8],
-    start: usize,
-    usable_size: usize,
-    links: &mut Vec<Link>,
-) -> Option<()> {
-    let read_u16 =
-        |offset: usize| Some(usize::from(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?)));
-    let cell_count = read_u16(start + 3)?;
-    match page[start] {
-        INTERIOR_TABLE_PAGE => {
-            links.push(Link::Tree(read_u32(page, start + 8)?));
-            for cell in 0..cell_count {
-                links.push(Link::Tree(read_u32(page, read_u16(start + 12 + 2 * cell)?)?));
-            }
-        }
-        LEAF_TABLE_PAGE => {
-            for cell in 0..cell_count {
-                let cell = page.get(read_u16(start + 8 + 2 * cell)?..)?;
-                links.extend(find_overflow_page(cell, usable_size).map(Link::Overflow));
-            }
-        }
-        _ => {}
+/// Appends the children and the overflow pages of `page`, the usable part of the page `index`.
+fn collect_links(index: PageIndex, page: &[u8], links: &mut Vec<Link>) -> Option<()> {
+    let page = BtreePage::parse(index, page).filter(BtreePage::is_table)?;
+    links.extend(page.read_right_child_number().map(Link::Tree));
+    for cell in page.iterate_cells() {
+        let cell = cell?;
+        links.extend(cell.child_number.map(Link::Tree));
+        links.extend(cell.overflow.map(|(number, _)| Link::Overflow(number)));
     }
     Some(())
-}
-
-/// Returns the first overflow page of a table leaf cell, by the formula in SQLite's file format.
-fn find_overflow_page(cell: &[u8], usable_size: usize) -> Option<u32> {
-    let (payload_size, cell) = split_varint(cell)?;
-    let (_rowid, payload) = split_varint(cell)?;
-    let usable_size = usable_size as u64;
-    let (min_local, max_local) = ((usable_size - 12) * 32 / 255 - 23, usable_size - 35);
-    if payload_size <= max_local {
-        return None;
-    }
-    let local_size = min_local + (payload_size - min_local) % (usable_size - 4);
-    read_u32(payload, if local_size <= max_local { local_size } else { min_local } as usize)
 }
