@@ -62,6 +62,8 @@ fn main() {
 
     let mut build = cc::Build::new();
     build.file(wrapper_path).warnings(false).opt_level(2);
+    // A fused multiply-add would round differently from wasm32 and x86-64.
+    build.flag_if_supported("-ffp-contract=off");
     for option in COMPILE_OPTIONS {
         build.flag(format!("-D{option}"));
     }

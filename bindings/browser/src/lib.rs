@@ -5,7 +5,6 @@ mod caller;
 mod calls;
 mod coroutine;
 mod host;
-mod math;
 mod source;
 mod transport;
 mod write;

@@ -64,7 +64,9 @@ declare_host! {
     prepare_v2 @ 116: unsafe extern "C" fn(
         *mut c_void, *const c_char, c_int, *mut *mut c_void, *mut *const c_char
     ) -> c_int;
+    result_double @ 79: unsafe extern "C" fn(*mut c_void, f64);
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
+    result_error_code @ 146: unsafe extern "C" fn(*mut c_void, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);
     sql @ 153: unsafe extern "C" fn(*mut c_void) -> *const c_char;
@@ -79,6 +81,8 @@ declare_host! {
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;
     user_data @ 101: unsafe extern "C" fn(*mut c_void) -> *const c_void;
     value_bytes @ 103: unsafe extern "C" fn(*mut c_void) -> c_int;
+    value_double @ 105: unsafe extern "C" fn(*mut c_void) -> f64;
+    value_numeric_type @ 108: unsafe extern "C" fn(*mut c_void) -> c_int;
     value_text @ 109: unsafe extern "C" fn(*mut c_void) -> *const u8;
     vfs_find @ 141: unsafe extern "C" fn(*const c_char) -> *mut c_void;
     vfs_register @ 142: unsafe extern "C" fn(*mut c_void, c_int) -> c_int;

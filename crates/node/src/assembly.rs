@@ -101,6 +101,7 @@ impl Node {
             memory: MemoryBudget::new(decoded_bytes),
             workers: WorkerPool::new(worker_count),
             penalties: Default::default(),
+            math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
             sequencers: Default::default(),
             layer_store,
             request_tracker: Arc::default(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lazypage_core::VolumeId;
 use lazypage_layers::LayerStore;
 use lazypage_transport::token::TokenVerifier;
 
@@ -29,6 +30,8 @@ pub struct Node {
     pub(crate) penalties: Penalties,
     pub(crate) sequencers: Sequencers,
     pub(crate) layer_store: LayerStore,
+    /// The volumes in which this node has looked for math indexes of an earlier release.
+    pub(crate) math_checked_volume_ids: quick_cache::sync::Cache<VolumeId, ()>,
     /// Has one more owner for each request in flight.
     pub(crate) request_tracker: Arc<()>,
 }

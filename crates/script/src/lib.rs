@@ -36,7 +36,8 @@ mod write_set;
 pub use budget::{attempt_short_run, read_thread_cpu_time};
 pub use connection::{Connection, may_change_schema};
 pub use lazypage_vfs::{
-    ContentVersion, DirtyPages, MemorySource, Omission, PageSource, PartialState, SourceSnapshot,
+    ContentVersion, DirtyPages, MathLibrary, MemorySource, Omission, PageSource, PartialState,
+    REBUILD_MATH_INDEXES_SQL, SourceSnapshot, find_index_library,
 };
 pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};
 pub use options::{

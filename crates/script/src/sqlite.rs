@@ -6,6 +6,7 @@ mod current_rows;
 mod ffi;
 pub mod functions;
 mod hooks;
+mod math;
 pub mod stack;
 mod statement;
 mod value;

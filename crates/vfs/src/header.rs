@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub const HEADER_BYTES: usize = 100;
+pub const MAGIC: &[u8] = b"SQLite format 3\0";
 const PAGE_SIZE: Range<usize> = 16..18;
 const FORMAT_VERSIONS: Range<usize> = 18..20;
 const RESERVED_BYTE_COUNT: usize = 20;
@@ -21,6 +22,9 @@ const FIRST_FREELIST_TRUNK: usize = 32;
 const SCHEMA_COOKIE: usize = 40;
 /// It is 0 without `auto_vacuum`.
 const LARGEST_ROOT_PAGE: usize = 52;
+const TEXT_ENCODING: usize = 56;
+/// SQLite reserves this field, and never reads it. See `math_indexes.rs`.
+const PORTABLE_MARKER: usize = 72;
 /// The page count is valid only if this field equals the change counter.
 const VERSION_VALID_FOR: usize = 92;
 const WAL_FORMAT: u8 = 2;
@@ -57,6 +61,26 @@ pub fn read_first_trunk_index(page: &[u8]) -> Option<u32> {
 
 pub fn has_auto_vacuum(page: &[u8]) -> bool {
     read_field(page, LARGEST_ROOT_PAGE) != 0
+}
+
+pub fn has_portable_marker(page: &[u8]) -> bool {
+    read_u32(page, PORTABLE_MARKER) == Some(1)
+}
+
+pub fn set_portable_marker(page: &mut [u8], is_set: bool) {
+    if is_set != has_portable_marker(page) {
+        write_field(page, PORTABLE_MARKER, is_set.into());
+    }
+}
+
+/// Decodes `text`, which has the encoding of the database whose page 0 is `page`.
+pub fn decode_text(page: &[u8], text: &[u8]) -> String {
+    let decode_unit = match read_field(page, TEXT_ENCODING) {
+        2 => u16::from_le_bytes,
+        3 => u16::from_be_bytes,
+        _ => return String::from_utf8_lossy(text).into_owned(),
+    };
+    String::from_utf16_lossy(&Vec::from_iter(text.as_chunks().0.iter().copied().map(decode_unit)))
 }
 
 /// Returns the header's encoding of `page_size`, in which 65,536 is 1.

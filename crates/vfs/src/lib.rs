@@ -12,6 +12,8 @@ mod erasure;
 mod ffi;
 mod file;
 mod header;
+mod math_functions;
+mod math_indexes;
 mod memory;
 mod partial;
 mod pragma;
@@ -24,7 +26,11 @@ mod spill;
 pub use database::Database;
 pub use dirty_pages::DirtyPages;
 pub use environment::{Environment, with_environment};
-pub use ffi::{FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK, SqliteFunctions};
+pub use ffi::{
+    FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK, FCNTL_USES_PLATFORM_MATH, SqliteFunctions,
+};
+pub use math_functions::{MATH_FUNCTIONS, MathFunction, MathLibrary};
+pub use math_indexes::{REBUILD_MATH_INDEXES_SQL, find_index_library};
 pub use memory::MemorySource;
 pub use partial::{Omission, PartialState, RowKey};
 pub use record::decode_record;

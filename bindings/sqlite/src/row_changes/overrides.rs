@@ -6,6 +6,7 @@ use lazypage_client::{Replica, Value, params};
 use lazypage_core::{Result, bail};
 
 use crate::host_connection::HostConnection;
+use crate::math::is_math_function;
 use crate::words::split_words;
 
 /// The definitions of the table `?1` that store the result of an expression.
@@ -29,9 +30,10 @@ impl Overrides {
     }
 
     fn list_names(&self) -> Result<Vec<String>> {
-        let functions = self.connection.query_rows("PRAGMA function_list")?;
+        let mut functions = self.connection.query_rows("PRAGMA function_list")?;
+        functions.retain(|[name, _, _, encoding]| !is_math_function(name, encoding));
         let iterate_names = |is_builtin: &'static str| {
-            functions.iter().filter(move |[_, flag]| flag == is_builtin).map(|[name, _]| name)
+            functions.iter().filter(move |[_, flag, ..]| flag == is_builtin).map(|[name, ..]| name)
         };
         let is_override = |name: &&String| {
             iterate_names("1").any(|other| other.eq_ignore_ascii_case(name))

@@ -4,7 +4,7 @@
 //! interrupted import therefore leaves nothing visible, and the servers sweep its chunks. Until
 //! they do, an import with the same resume file stages only the chunks that are absent or differ.
 
-use std::{collections::HashMap, ops::Range, path::Path, time::Duration};
+use std::{collections::HashMap, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use lazypage_core::{
     CompressedPage, ContentDigest, Error, ErrorKind, PageIndex, PageSize, Result, SnapshotId,
@@ -63,13 +63,20 @@ impl Admin {
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
         let source = IsolatedFile::open(path, LOCK_TIMEOUT.min(self.timeout));
-        let source = source.map_err(|error| convert_source_error(path, error))?;
+        let source = Arc::new(source.map_err(|error| convert_source_error(path, error))?);
         let plan = plan_chunks(PageSize::new(source.page_size)?, source.page_count)?;
         match self.get_volume_info(name) {
             Ok(_) => bail!(VolumeExists, "volume {name:?} already exists"),
             Err(error) if error.kind == ErrorKind::VolumeNotFound => {}
             Err(error) => return Err(error),
         }
+        #[cfg(feature = "sql")]
+        let rebuilt_pages = super::math_indexes::rebuild_math_indexes(path, &source)?;
+        #[cfg(feature = "sql")]
+        let plan = match &rebuilt_pages {
+            Some(pages) => plan_chunks(plan.page_size, pages.get_page_count())?,
+            None => plan,
+        };
 
         let (page_size, resume_file) =
             (plan.page_size, resume_path.and_then(ResumeFile::lock_file));
@@ -78,6 +85,8 @@ impl Admin {
             admin: self,
             path,
             source,
+            #[cfg(feature = "sql")]
+            rebuilt_pages,
             name,
             volume_id: previous_id.unwrap_or_default(),
             resumed_chunks: None,
@@ -107,7 +116,10 @@ impl Admin {
 struct Import<'a> {
     admin: &'a Admin,
     path: &'a Path,
-    source: IsolatedFile,
+    source: Arc<IsolatedFile>,
+    /// They replace pages of `source`.
+    #[cfg(feature = "sql")]
+    rebuilt_pages: Option<lazypage_script::DirtyPages>,
     name: &'a str,
     volume_id: VolumeId,
     /// The digest of each chunk that an earlier call staged, if this one continues it.
@@ -205,7 +217,11 @@ impl Import<'_> {
             let fill_buffer =
                 move |file: &SqliteFile| file.read_pages(first_index, &mut buffer).map(|()| buffer);
             buffer = self.source.run_operation(fill_buffer).map_err(convert_error)?;
-            for (page, index) in buffer.chunks_exact(page_size).zip(first_index..) {
+            for (page, index) in buffer.chunks_exact_mut(page_size).zip(first_index..) {
+                #[cfg(feature = "sql")]
+                if let Some(pages) = &self.rebuilt_pages {
+                    pages.read_page(index, page)?;
+                }
                 digest.add_page(index, page);
                 visit_page(index, page);
             }
@@ -249,7 +265,7 @@ fn plan_chunks(page_size: PageSize, page_count: u32) -> Result<TransferPlan> {
     Ok(TransferPlan { page_size, page_count, pages_per_range })
 }
 
-fn convert_source_error(path: &Path, error: SourceError) -> Error {
+pub(super) fn convert_source_error(path: &Path, error: SourceError) -> Error {
     let kind = match error {
         SourceError::NotRegularFile | SourceError::NotDatabase(_) => ErrorKind::InvalidArgument,
         SourceError::Corrupt(_) | SourceError::Truncated { .. } => ErrorKind::Corrupt,

@@ -17,6 +17,7 @@ pub use super::outbox::send_outcomes;
 use super::{
     Context,
     guards::Guards,
+    math_indexes::{claim_math_check, rebuild_math_indexes},
     outbox::{decide_writes, load_write},
     recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
     write::{Intent, Writer},
@@ -154,16 +155,20 @@ pub async fn run_exchange(
                 .await;
         has_refusal = (decisions.iter().flat_map(|(_, decision)| decision))
             .any(|decision| matches!(decision.outcome, Outcome::Refused(_)));
-        if let Some((ticket, reserve)) = reservation {
+        if let Some((ticket, ref reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
             if is_needed {
                 send_outcomes(context, std::mem::take(&mut decisions), &mut recordings).await?;
-                reserve_volume(context, &writer, ticket, &reserve).await?;
+                reserve_volume(context, &writer, ticket, reserve).await?;
             }
         }
     }
 
     let sync = sync.filter(|sync| !sync.only_if_refused || has_refusal);
+    // The rebuild follows the device's writes, so that it makes none of them stale.
+    if sync.is_some() && reservation.is_none() && claim_math_check(context, volume_id) {
+        Box::pin(rebuild_math_indexes(context, volume_id)).await;
+    }
     // The lease follows the writes in the log, so they can share an fsync.
     let lease = sync.as_ref().map(|sync| {
         let released = std::mem::take(&mut released_leases);

@@ -4,6 +4,7 @@ mod admin;
 pub mod cluster;
 mod exchange;
 mod guards;
+mod math_indexes;
 mod outbox;
 mod pages;
 mod recording;

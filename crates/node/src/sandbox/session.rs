@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use lazypage_core::{
     ErrorKind, PageIndex, Result, bail,
     limits::check_limit,
@@ -223,8 +224,20 @@ impl<'a> SqlSession<'a> {
         let Changes { page_count, pages: mut batch, has_more, .. } = changes;
         let mut kept_bytes = self.runner.lock_pages().overlay.count_bytes();
         let mut changed = PageList::new();
+        let zero_page = Bytes::from(vec![0; self.info.page_size.as_usize()]);
         while !batch.is_empty() {
-            let byte_count = batch.len() * self.info.page_size.as_usize();
+            // The pages that a DELETE has freed share one buffer.
+            let mut byte_count = 0;
+            for (_, page) in &mut batch {
+                byte_count += size_of::<(u64, Bytes)>();
+                *page = match *page == zero_page {
+                    true => zero_page.clone(),
+                    false => {
+                        byte_count += page.len();
+                        Bytes::copy_from_slice(page)
+                    }
+                };
+            }
             kept_bytes += byte_count;
             check_limit("the size of a request's changed pages", kept_bytes, MAX_KEPT_BYTES)?;
             self.memory.add_bytes(byte_count)?;

@@ -1,5 +1,6 @@
 //! The VFS under an ordinary SQLite library, as the loadable extension uses it.
 
+mod erasure;
 mod files;
 mod random_sql;
 mod support;

@@ -102,6 +102,11 @@ pub struct KeyCatalog {
 }
 
 impl KeyCatalog {
+    /// Returns whether the volume's first commit has a key list, so that no earlier release has written it.
+    pub fn has_all_commits(&self) -> bool {
+        self.first_lsn == Some(1)
+    }
+
     /// Sets the table ids of `list`, which is the next commit's, and returns that commit's changes.
     pub fn assign_ids(&self, list: &mut KeyList) -> Vec<CatalogChange> {
         use CatalogChange::*;
