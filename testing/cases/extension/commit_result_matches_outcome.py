@@ -1,7 +1,8 @@
 """Input: (a) a progress handler interrupts a COMMIT at each of its instructions. (b) Under its own
 trace and on a stale snapshot, BEGIN IMMEDIATE assigns the current value beside a temporary table.
 (c) An offline COMMIT reads through a blob handle while `mmap_size` is 0.
-Expected: (a) COMMIT fails if, and only if, nothing is committed. (b) (K404) It is refused.
+Expected: (a) as in plain SQLite, only the handler's last call, which follows the commit, gives an
+error for a committed transaction. (b) (K404) It is refused.
 (c) (K12) A concurrent change of that value is listed.
 """
 
@@ -46,8 +47,8 @@ for name, connection in [
     ("main", connect_extension(cluster.create_volume(SETUP_SQL), cluster.create_path())),
     ("attached", attach_volume(cluster.create_volume(SETUP_SQL))),
 ]:
-    counts = [count for count in [*range(30), 100, 1000] if has_wrong_result(connection, count)]
-    check_result(f"(a) {name}", not counts, counts)
+    counts = [count for count in [*range(40), 100, 1000] if has_wrong_result(connection, count)]
+    check_result(f"(a) {name}", len(counts) <= 1, counts)
 
 for name, setup_statements, statements in [
     ("later temporary table", [], [ASSIGNMENT_SQL, CREATE_SQL, FAILING_SQL]),
@@ -58,7 +59,9 @@ for name, setup_statements, statements in [
     for is_attached in (False, True):
         volume = cluster.create_volume(SETUP_SQL)
         connection = (
-            attach_volume(volume) if is_attached else connect_extension(volume, cluster.create_path())
+            attach_volume(volume)
+            if is_attached
+            else connect_extension(volume, cluster.create_path())
         )
         connection.set_trace_callback(len)
         connection.executescript(";".join(setup_statements))

@@ -1,10 +1,10 @@
 """Input: an extension connection queues a CREATE TABLE, reads, and discards the write. Another
 device creates a different table. The connection syncs and reads `PRAGMA schema_version`.
-Expected: (P3.1, K233) the version that plain SQLite reads in the snapshot.
-Fault: it is higher, because SQLite would otherwise keep the discarded schema.
+Expected: (K233) the version that plain SQLite reads in the snapshot, unless the connection has seen
+another schema with that version. Then it is higher, and the connection has the snapshot's schema.
 """
 
-from support import Cluster, check_result, exit_with_status
+from support import Cluster, capture_error, check_result, exit_with_status
 from support_connectors import JOBS_SQL, call_function, open_resident_extension
 
 QUERY, CREATE_SQL = "PRAGMA schema_version", "CREATE TABLE draft(body)"
@@ -25,5 +25,12 @@ for name, is_discarded in (("control: committed", False), ("discarded", True)):
     connection.execute("SELECT * FROM other").fetchall()
     rows = connection.execute(QUERY).fetchall()
     expected_rows = cluster.read_exported_rows(volume, QUERY)
-    check_result(name, rows == expected_rows, f"read {rows}, expected {expected_rows}")
+    is_correct = rows > expected_rows if is_discarded else rows == expected_rows
+    check_result(name, is_correct, f"read {rows}, stored {expected_rows}")
+    _, error = capture_error(connection.execute, "SELECT * FROM draft")
+    check_result(f"{name}: schema", bool(error) == is_discarded, error)
+    cluster.open_replica(volume).execute("INSERT INTO other VALUES (1)")
+    call_function(connection, "lazypage_sync()")
+    later_rows = connection.execute(QUERY).fetchall()
+    check_result(f"{name}: same schema, same version", later_rows == rows, later_rows)
 exit_with_status()

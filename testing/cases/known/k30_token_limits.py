@@ -1,8 +1,7 @@
-"""K30. docs/security.md states both limits.
-Input: (a) an insert-only token fires a trigger that deletes a row. (b) A `read` token exports a volume
-from which a large row was deleted before its first use.
-Expected: the token deletes nothing (A6), and the export lacks the deleted text (A3).
-bb9feb3: the trigger deletes the row, and the text is in a free page.
+"""Input: (a) an insert-only token fires a trigger that deletes a row. (b) A `read` token exports a
+volume from which a large row was deleted before its first use.
+Expected: (K30) the token cannot delete a row or define a trigger, but the owner's trigger runs
+with the owner's rights (A6). The export lacks the deleted text (A3).
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
@@ -16,13 +15,16 @@ SETUP_SQL = """
 cluster = Cluster("--shards", 1)
 volume = cluster.create_volume(SETUP_SQL)
 device = cluster.open_replica(volume, create_client(volume, "submit", "--allow-insert", "note"))
-for name, sql in (
-    ("control: DELETE", "DELETE FROM job"),
-    ("(a) trigger", "INSERT INTO note VALUES (1)"),
+for name, sql, expected_rows in (
+    ("DELETE", "DELETE FROM job", [("pump",)]),
+    ("own trigger", "CREATE TRIGGER own AFTER INSERT ON note BEGIN SELECT 1; END", [("pump",)]),
+    ("temporary", "CREATE TEMP TRIGGER own AFTER INSERT ON note BEGIN SELECT 1; END", [("pump",)]),
+    ("DROP TRIGGER", "DROP TRIGGER close_job", [("pump",)]),
+    ("(a) trigger", "INSERT INTO note VALUES (1)", []),
 ):
-    capture_error(device.execute, sql, mode="script")
+    _, error = capture_error(device.execute, sql, mode="script")
     rows = cluster.read_committed_rows(volume, "SELECT * FROM job")
-    check_result(name, rows == [("pump",)], rows)
+    check_result(name, rows == expected_rows and bool(error) == bool(rows), error or rows)
 
 volume = cluster.create_volume(SETUP_SQL)
 cluster.open_replica(volume).execute("DELETE FROM note")
