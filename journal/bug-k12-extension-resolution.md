@@ -1,6 +1,6 @@
 # K12: resolving an offline COMMIT attaches a 1:1 row to another device's row
 
-Status: partly fixed. K393 has two further reads. A handle beside a cursor also stays unchecked in a SQLite built with SQLITE_OMIT_PROGRESS_CALLBACK. By its source, `sqlite3_blob_open` of a cached page then runs no callback, so no fix that tells a handle from a cursor's step was found.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 ## Found by
 Known from the development of 0.2.0, and reproduced by a model tester of the known issues.

@@ -1,6 +1,6 @@
 # K120: the browser's math functions differ from the servers'
 
-Status: partly fixed. Up to 0.3% of arguments still differ in the last bit, and up to 9% for the hyperbolic functions.
+Status: fixed. Every build has the same functions: [portable-math.md](portable-math.md). The rest of this page describes the first fix.
 
 **Found by.** A model tester of the browser package, in Chromium at release 0.2.0.
 

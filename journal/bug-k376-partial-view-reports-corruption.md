@@ -1,6 +1,6 @@
 # K376: `integrity_check` in the extension reports corruption of a sound volume
 
-Status: partly fixed. Without the extension's trace, a check that was prepared earlier still runs within an open transaction, if the progress handler is missing too or the volume is attached. No attempt was made on that.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 Found by a model tester of the clients. After an offline `lazypage_submit` on a volume with `auto_vacuum`, the check gave "Page 2 is never used", and `PRAGMA auto_vacuum` gave 0.
 

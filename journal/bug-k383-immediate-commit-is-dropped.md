@@ -1,6 +1,6 @@
 # K383: the extension acknowledges and drops a stale COMMIT after BEGIN IMMEDIATE
 
-Status: partly fixed. It remains beside another file that is written or in WAL mode, if a temporary trigger assigns the value. An attempt on that failed. K404 is another remainder.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 Found by a model tester of the clients. After a `lazypage_prefetch`, an assignment of the current value in a WITHOUT ROWID table committed, and nothing was sent.
 

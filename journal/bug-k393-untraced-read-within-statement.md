@@ -1,6 +1,6 @@
 # K393: two reads without a statement stay unchecked
 
-Status: partly fixed. The backup remains, after a failed attempt. So does a handle beside a virtual table or an attached database, without an attempt.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 Found by a model tester of the fix of K12. The recovery of an offline COMMIT commits an outdated value that it read through a blob handle
 within the application's own function, or through a backup between two steps of a cursor.

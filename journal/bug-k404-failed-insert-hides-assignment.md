@@ -1,6 +1,6 @@
 # K404: a failed INSERT into another database hides an assignment
 
-Status: fixed
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md). That replaced the fix below.
 
 Found by a model tester of the fix of K383. Under the application's trace, after BEGIN IMMEDIATE, an assignment of the current value in a WITHOUT ROWID table
 was acknowledged and dropped, because an INSERT into a temporary table had failed at its second row.

@@ -1,6 +1,6 @@
 # K405: after BEGIN IMMEDIATE, a write of a temporary table counts as the volume's
 
-Status: partly fixed. It remains if a trigger has run. No attempt was made on that.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 Found by a model tester of the fix of K383, which caused it. A transaction that wrote only a temporary FTS5 table, or a temporary table with a trigger, was refused as stale or read-only.
 

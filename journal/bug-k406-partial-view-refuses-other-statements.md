@@ -1,6 +1,6 @@
 # K406: a partial view refuses statements that examine none of its pages
 
-Status: partly fixed. The extension's `PRAGMA auto_vacuum` fails after a sync until the next read. The other clients refuse a column named `auto_vacuum`. No attempt was made on those.
+Status: fixed
 
 Found by a model tester of the fix of K376, which caused it. A check of an attached file was interrupted, and a column named `dbstat` was refused.
 
@@ -9,3 +9,5 @@ Found by a model tester of the fix of K376, which caused it. A check of an attac
 **Fix.** The extension compares a pragma's database with its volumes, and matches `dbstat` only where a table can be named.
 
 **Tests.** `extension/partial_view_refuses_other_statements`. `known/k406_inspection_guard_refuses_other_statements` shows what remains.
+
+**Second fix.** Without a lock, the extension checks `PRAGMA auto_vacuum` against the replica's current view. The other clients take page inspections from the authorizer.

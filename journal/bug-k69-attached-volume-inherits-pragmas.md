@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: partly fixed. An application can still hold an attached volume on its snapshot if it sets a trace or profile callback and then the pragma within one transaction, or if it lacks the extension's trace in a build with SQLITE_OMIT_DEPRECATED. SQLite then calls nothing of the extension. An attempt with the progress handler failed.
+Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](extension-page-accesses.md).
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
