@@ -305,6 +305,8 @@ impl<'a> Writer<'a> {
         check_base(base.id, base_lsn, base_hash)?;
         let prepared = match intent {
             Intent::Restore { to_lsn, .. } => {
+                // The snapshot may be from before the rebuild of its math indexes.
+                self.context.node.math_checked_volume_ids.remove(&self.volume_id);
                 let change = shard.prepare_restore(self.volume_id, reference.id, *to_lsn, base_lsn);
                 change.await.and_then(|change| PreparedPages::from_change(base, change))
             }
