@@ -34,7 +34,6 @@ impl LogId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub term: u64,
-    #[serde(with = "required_option")]
     pub node_id: NodeId,
     /// Whether `node_id` is known to have won the election.
     pub is_elected: bool,
@@ -47,19 +46,6 @@ impl Vote {
 
     pub fn new_elected(term: u64, node_id: NodeId) -> Self {
         Self { term, node_id, is_elected: true }
-    }
-}
-
-/// The stored format has an optional node id, which is always present.
-mod required_option {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_some(value)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        Option::deserialize(deserializer)?.ok_or_else(|| Error::custom("a vote names no node"))
     }
 }
 

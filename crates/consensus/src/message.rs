@@ -1,8 +1,9 @@
 //! The messages between hosts, and their encoding.
 //!
-//! A batch is a version byte, the sender's id and the messages, all in postcard. The response to a
+//! A batch is a version byte, the sender's id and the messages, with tagged fields. The response to a
 //! batch is a batch of replies. Any message may be lost, delayed or duplicated.
 
+use lazypage_format::{Input, append_value};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, LogId, Snapshot, Vote};
@@ -10,7 +11,7 @@ use crate::incarnation::{Incarnation, Incarnations};
 use crate::report::Report;
 use crate::{Error, GroupId, NodeId};
 
-const PROTOCOL_VERSION: u8 = 3;
+const PROTOCOL_VERSION: u8 = 4;
 /// The size at which a batch stops taking log entries.
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
@@ -130,18 +131,18 @@ impl Message {
 }
 
 pub(crate) fn encode_batch(sender: NodeId, messages: &[Message]) -> Vec<u8> {
-    let capacity: usize = messages.iter().map(|it| it.estimate_entry_bytes() + 32).sum();
+    let capacity: usize = messages.iter().map(|message| message.estimate_entry_bytes() + 96).sum();
     let mut batch = Vec::with_capacity(capacity + 16);
-    postcard::to_io(&(PROTOCOL_VERSION, sender), &mut batch)
-        .expect("writing to a vector cannot fail");
+    batch.push(PROTOCOL_VERSION);
+    append_value(&mut batch, &sender);
     for message in messages {
-        postcard::to_io(message, &mut batch).expect("writing to a vector cannot fail");
+        append_value(&mut batch, message);
     }
     batch
 }
 
 pub(crate) fn decode_batch(batch: &[u8]) -> Result<(NodeId, Vec<Message>), Error> {
-    let Some((version, rest)) = batch.split_first() else {
+    let Some((version, mut rest)) = batch.split_first() else {
         return Err(Error::Refused("the consensus batch is empty".into()));
     };
     if *version != PROTOCOL_VERSION {
@@ -150,12 +151,10 @@ pub(crate) fn decode_batch(batch: &[u8]) -> Result<(NodeId, Vec<Message>), Error
         )));
     }
     let convert_error = |error| Error::Refused(format!("malformed consensus message: {error}"));
-    let (sender, mut rest) = postcard::take_from_bytes(rest).map_err(convert_error)?;
+    let sender = Input::Message.take_value(&mut rest).map_err(convert_error)?;
     let mut messages = Vec::new();
     while !rest.is_empty() {
-        let (message, remainder) = postcard::take_from_bytes(rest).map_err(convert_error)?;
-        messages.push(message);
-        rest = remainder;
+        messages.push(Input::Message.take_value(&mut rest).map_err(convert_error)?);
     }
     Ok((sender, messages))
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lazypage_format::{Input, encode_value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use crate::era::get_era_start;
 use crate::{Error, GroupHandle, GroupId, HostConfig, Network, NodeId};
 
 /// The first byte of a request. No batch begins with it.
-const REQUEST_TAG: u8 = 0x83;
+const REQUEST_TAG: u8 = 0x84;
 /// The largest state, as a multiple of the largest command.
 const MAX_PART_COUNT: usize = 16;
 
@@ -44,13 +45,13 @@ struct StatePart<'a> {
 }
 
 fn encode_state(state: Snapshot) -> (u32, Bytes) {
-    let bytes = postcard::to_stdvec(&state).expect("a snapshot has a postcard encoding");
+    let bytes = encode_value(&state);
     (crc32c::crc32c(&bytes), bytes.into())
 }
 
 impl StateRequest {
     pub fn decode(request: &[u8]) -> Option<Self> {
-        postcard::from_bytes(request.strip_prefix(&[REQUEST_TAG])?).ok()
+        Input::Message.decode_value(request.strip_prefix(&[REQUEST_TAG])?).ok()
     }
 
     /// Returns the state of the first of `peers` that has one.
@@ -77,12 +78,13 @@ impl StateRequest {
         let (duration, mut state) =
             (config.get_transfer_timeout(config.max_command_bytes), Vec::new());
         for _ in 0..=MAX_PART_COUNT {
-            let request = postcard::to_stdvec(&(REQUEST_TAG, self)).ok()?.into();
+            let request = [vec![REQUEST_TAG], encode_value(&self)].concat().into();
             let reply = timeout(duration, network.send_request(peer, request)).await.ok()?.ok()?;
-            let StatePart { checksum, is_last, bytes } = postcard::from_bytes(&reply).ok()?;
+            let StatePart { checksum, is_last, bytes } =
+                Input::Message.decode_value(&reply).ok()?;
             state.extend_from_slice(bytes);
             if is_last {
-                return postcard::from_bytes(&state).ok();
+                return Input::Record.decode_value(&state).ok();
             }
             self.continuation = Some((checksum, state.len()));
         }
@@ -107,7 +109,7 @@ impl StateRequest {
         if part.is_last && offset > 0 {
             large_state.lock().await.take_if(|it| it.0 == checksum);
         }
-        Ok(postcard::to_stdvec(&part).expect("a part has a postcard encoding").into())
+        Ok(encode_value(&part).into())
     }
 
     async fn export_state(

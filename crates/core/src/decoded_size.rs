@@ -79,8 +79,8 @@ pub(crate) fn add_collection_bytes(byte_count: usize) -> Result<()> {
     add_size(byte_count, 0).check_limits()
 }
 
-/// Returns the size of `value` for the purpose of limits: its encoded size, or its lists' memory
-/// divided by [`MAX_LIST_EXPANSION`] if that is more. It is `usize::MAX` if encoding fails.
+/// Returns the size of `value` for the purpose of limits: its size without tags, or its lists'
+/// memory divided by [`MAX_LIST_EXPANSION`] if that is more. It is `usize::MAX` if encoding fails.
 pub fn count_message_bytes(value: &impl Serialize) -> usize {
     let (encoded_bytes, size) =
         measure_size(None, || postcard::experimental::serialized_size(value));

@@ -4,7 +4,12 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TransactionId, script::Conflict, version2};
+use crate::{
+    TransactionId,
+    format::{DecodeError, DecodeErrorKind, FallbackVariant},
+    script::Conflict,
+    version2,
+};
 
 /// A result with [`Error`] as its default error.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -83,6 +88,8 @@ impl fmt::Display for ErrorKind {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("{kind}: {message}")]
 pub struct Error {
+    /// In a message, a kind that only a later release knows is decoded as `Internal`.
+    #[serde(with = "FallbackVariant::<{ ErrorKind::Internal as u8 }>")]
     pub kind: ErrorKind,
     pub message: String,
     /// Set with [`ErrorKind::Overloaded`].
@@ -122,6 +129,21 @@ impl Error {
     pub fn overloaded(message: impl Into<String>, retry_after: Duration) -> Self {
         let retry_after_ms = Some(u32::try_from(retry_after.as_millis()).unwrap_or(u32::MAX));
         Self { retry_after_ms, ..Self::new(ErrorKind::Overloaded, message) }
+    }
+
+    /// Describes why `subject` cannot be decoded. The kind is [`ErrorKind::UnsupportedVersion`] if
+    /// it has a field or variant of a later release, and `malformed_kind` otherwise.
+    pub fn from_decode_error(malformed_kind: ErrorKind, subject: &str, cause: DecodeError) -> Self {
+        let kind = match cause.get_kind() {
+            DecodeErrorKind::UnknownField { .. } | DecodeErrorKind::UnknownVariant { .. } => {
+                ErrorKind::UnsupportedVersion
+            }
+            DecodeErrorKind::TooLarge { .. } if malformed_kind == ErrorKind::InvalidArgument => {
+                ErrorKind::LimitExceeded
+            }
+            DecodeErrorKind::TooLarge { .. } | DecodeErrorKind::Malformed(_) => malformed_kind,
+        };
+        Self::new(kind, format!("cannot decode {subject}: {cause}"))
     }
 
     /// Names the write that this error concerns.

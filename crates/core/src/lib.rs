@@ -26,6 +26,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,
 };
+pub use lazypage_format as format;
 pub use page::{CompressedPage, PageContent, PageDelta, PageSize};
 pub use page_set::PageSet;
 pub use recent_ids::RecentIds;

@@ -16,4 +16,4 @@ pub use request::*;
 pub use staged_script::*;
 
 /// The version negotiated by ALPN, and named in the path over HTTPS.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;

@@ -1,7 +1,7 @@
 //! Brings a request to the node that can serve it: the leader of its shard, or for a read at a
 //! known snapshot, any replica. A request is forwarded at most once.
 //!
-//! A forwarded message is a [`ForwardHeader`] in postcard, then the envelope as the device sent it.
+//! A forwarded message is a [`ForwardHeader`], then the envelope as the device sent it.
 //! Its reply is the frames, or no message at all if the receiver does not lead the shard.
 
 use std::{sync::Arc, time::Duration};
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lazypage_core::{
     Result, bail, error,
+    format::{Input, encode_value},
     wire::{ClusterOperation, Envelope, Frame, Operation, Request, decode_envelope},
 };
 use lazypage_placement::LostNodes;
@@ -197,8 +198,7 @@ async fn forward_request(
     let AuthorizedRequest { is_first_request, token, .. } = request;
     let header =
         ForwardHeader { shard_id, is_first_request: *is_first_request, token: token.clone() };
-    let mut message = postcard::to_stdvec(&header)
-        .map_err(|error| error!(Internal, "cannot encode a forwarded request: {error}"))?;
+    let mut message = encode_value(&header);
     message.extend_from_slice(&request.encoded);
     let Ok(mut replies) = node.forwarder.forward_message(leader, lane, message.into()) else {
         return Ok(false);
@@ -242,7 +242,8 @@ async fn forward_request(
 
 /// Serves a request that another node forwarded.
 pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSink) {
-    let Ok((header, encoded)) = postcard::take_from_bytes(&message) else { return };
+    let mut encoded = &message[..];
+    let Ok(header) = Input::Message.take_value(&mut encoded) else { return };
     let ForwardHeader { shard_id, is_first_request, token } = header;
     let encoded = message.slice_ref(encoded);
     let request = decode_envelope(&encoded).and_then(|envelope| {

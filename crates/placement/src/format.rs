@@ -1,7 +1,8 @@
-//! The encoding of topologies and messages: `version (1) | CRC-32C (4) | postcard value`.
+//! The encoding of topologies and messages: `version (1) | CRC-32C (4) | tagged value`.
 
 use bytes::Bytes;
-use lazypage_core::version2::{Layout, with_layout};
+use lazypage_core::format::legacy::{Layout, server::TOPOLOGY};
+use lazypage_core::format::{self, DecodeError, Input};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -10,7 +11,7 @@ use crate::{Error, Topology};
 pub(crate) const FORMAT_VERSION: u8 = 4;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
-    frame_payload(&postcard::to_stdvec(value).expect("the value has a postcard encoding"))
+    frame_payload(&format::encode_value(value))
 }
 
 /// From version 3 on, the checksum covers the version.
@@ -23,36 +24,50 @@ fn frame_payload(payload: &[u8]) -> Bytes {
     [&[FORMAT_VERSION][..], &compute_checksum(FORMAT_VERSION, payload), payload].concat().into()
 }
 
-pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error> {
+/// Returns the version and the verified payload of `data`.
+fn split_payload(data: &[u8]) -> Result<(u8, &[u8]), Error> {
     match data.split_first_chunk::<5>() {
-        Some(([version, checksum @ ..], payload))
-            if compute_checksum(*version, payload) == *checksum =>
+        Some((&[version, checksum @ ..], payload))
+            if compute_checksum(version, payload) == checksum =>
         {
-            let value = match *version {
-                FORMAT_VERSION => postcard::from_bytes(payload),
-                // Only topologies were stored. Version 2 appends `cluster_id`, and 0 encodes `None`.
-                1 => with_layout(Layout::Version2, || {
-                    postcard::from_bytes(&[payload, &[0]].concat())
-                }),
-                2 | 3 => {
-                    with_layout(Layout::from_version(*version), || postcard::from_bytes(payload))
-                }
-                _ => {
-                    return Err(Error::Refused(format!(
-                        "placement data has format version {version}; expected {FORMAT_VERSION}"
-                    )));
-                }
-            };
-            value.map_err(|error| Error::Refused(error.to_string()))
+            Ok((version, payload))
         }
         _ => Err(Error::Refused("placement data is truncated or fails its checksum".into())),
     }
 }
 
+fn create_version_error(version: u8) -> Error {
+    Error::Refused(format!(
+        "placement data has format version {version}; expected {FORMAT_VERSION}"
+    ))
+}
+
+fn convert_decode_error(cause: DecodeError) -> Error {
+    Error::Refused(format!("cannot decode placement data: {cause}"))
+}
+
+/// Decodes a message.
+pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error> {
+    match split_payload(data)? {
+        (FORMAT_VERSION, payload) => {
+            Input::Message.decode_value(payload).map_err(convert_decode_error)
+        }
+        (version, _) => Err(create_version_error(version)),
+    }
+}
+
 /// Decodes a stored topology, and derives what an earlier release recorded elsewhere.
 pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
-    let mut topology: Topology = decode_value(data)?;
-    if data[0] < 3 {
+    let (version, payload) = split_payload(data)?;
+    let layout = Layout::from_version(version);
+    let topology = match version {
+        // Version 2 appends `cluster_id`, and 0 encodes `None`.
+        1 => layout.decode_value(&TOPOLOGY, &[payload, &[0]].concat()),
+        2..=FORMAT_VERSION => layout.decode_value(&TOPOLOGY, payload),
+        _ => return Err(create_version_error(version)),
+    };
+    let mut topology: Topology = topology.map_err(convert_decode_error)?;
+    if version < 3 {
         topology.admits_disks_without_id = topology.cluster_id.is_none();
         topology.confirm_addresses();
         for id in topology.recent_change_ids.iter_ids() {
@@ -77,7 +92,9 @@ mod tests {
         let mut expected =
             Topology { version: 7, revoked_devices: ["a".to_owned()].into(), ..Default::default() };
         expected.recent_change_ids.insert_id(9, ());
-        assert_eq!(decode_value(&data), Ok(expected));
+        expected.storage.start_ids.insert_id(9, ());
+        expected.admits_disks_without_id = true;
+        assert_eq!(decode_topology(&data), Ok(expected));
     }
 
     proptest! {
@@ -103,10 +120,10 @@ mod tests {
         ) {
             let topology = Topology { version, revoked_devices, ..Default::default() };
             let mut data = encode_value(&topology).to_vec();
-            prop_assert_eq!(decode_value(&data), Ok(topology));
+            prop_assert_eq!(decode_topology(&data), Ok(topology));
             *index.get_mut(&mut data) ^= 1 << bit;
-            prop_assert!(decode_value::<Topology>(&data).is_err());
-            prop_assert!(decode_value::<Topology>(&arbitrary).is_err());
+            prop_assert!(decode_topology(&data).is_err());
+            prop_assert!(decode_topology(&arbitrary).is_err());
         }
     }
 }

@@ -1,13 +1,14 @@
 //! Keeps a node from exchanging messages with a node of another cluster, or with the wrong node.
 //!
 //! Clusters may share their keys and addresses, as after a rebuild. So each request ends with what
-//! its sender knows of both nodes, in postcard, and one byte with that length. The receiver refuses
+//! its sender knows of both nodes, and one byte with that length. The receiver refuses
 //! it unless everything that both know is equal. A node with an empty disk knows nothing.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_consensus::NodeId;
+use lazypage_core::format::{Input, append_value};
 use serde::{Deserialize, Serialize};
 
 use crate::format::decode_value;
@@ -121,9 +122,11 @@ impl PeerGuard {
     pub fn seal_request(&self, target_id: NodeId, request: Bytes) -> Bytes {
         let (trailer, request_length) =
             (self.build_trailer(self.node_id, target_id), request.len());
-        let mut message = postcard::to_extend(&trailer, Vec::from(request))
-            .expect("the trailer has a postcard encoding");
-        message.push((message.len() - request_length) as u8);
+        let mut message = Vec::from(request);
+        append_value(&mut message, &trailer);
+        message.push(
+            u8::try_from(message.len() - request_length).expect("a trailer has at most 255 bytes"),
+        );
         message.into()
     }
 
@@ -131,7 +134,7 @@ impl PeerGuard {
     pub fn open_request(&self, message: &Bytes) -> Result<(NodeId, Bytes), String> {
         let parts = message.split_last().and_then(|(length, rest)| {
             let (request, trailer) = rest.split_at(rest.len().checked_sub((*length).into())?);
-            Some((request, postcard::from_bytes::<Trailer>(trailer).ok()?))
+            Some((request, Input::Message.decode_value::<Trailer>(trailer).ok()?))
         });
         let (request, trailer) = parts.ok_or("the request does not identify its sender")?;
         let (Trailer { sender_id, target_id, shard_count, .. }, node_id) = (&trailer, self.node_id);

@@ -10,7 +10,12 @@ mod version_map;
 
 use bytes::Bytes;
 use lazypage_core::{
-    Lsn, PageIndex, PageSet, PageSize, Result, VolumeId, page::compute_checksum, version1,
+    Lsn, PageIndex, PageSet, PageSize, Result, VolumeId,
+    format::legacy::replica::{
+        CACHE_CHECKPOINT, CACHE_RECORD, VERSION1_CACHE_CHECKPOINT, VERSION1_CACHE_RECORD,
+    },
+    page::compute_checksum,
+    version1,
     wire::HeldPages,
 };
 use serde::{Deserialize, Serialize};
@@ -90,11 +95,11 @@ impl Checkpoint {
 /// Release 0.1.0 has other scripts in the working set, and nothing after that.
 fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
     if stored.version > 1 {
-        return stored.decode_payloads();
+        return stored.decode_payloads(&CACHE_CHECKPOINT, &CACHE_RECORD);
     }
     type OldSet = WorkingSet<version1::Script>;
     let ((identity, index, working_set), records): ((_, _, OldSet), Vec<Record<OldSet>>) =
-        stored.decode_payloads()?;
+        stored.decode_payloads(&VERSION1_CACHE_CHECKPOINT, &VERSION1_CACHE_RECORD)?;
     let records = records.into_iter().map(|record| match record {
         Record::Inserted(entries) => Record::Inserted(entries),
         Record::Revalidated { held, changed, lsn } => Record::Revalidated { held, changed, lsn },

@@ -3,7 +3,7 @@
 //! A file is `MAGIC`, the format version (`u32`), the generation (`u64`), and then frames. The
 //! first frame is the checkpoint. A frame is the payload length (`u32`), the file length that was
 //! durable when it was written (`u64`), a checksum of those (`u32`), a checksum of the payload
-//! (`u64`), and a postcard payload. Checksums are seeded with the generation and the offset.
+//! (`u64`), and a [`format`] payload. Checksums are seeded with the generation and the offset.
 //!
 //! Invariants:
 //! - A new checkpoint goes to the other file, and is durable before the old file is emptied.
@@ -11,8 +11,12 @@
 //! - A damaged frame is a torn tail, unless a later frame says that it was durable.
 
 use lazypage_core::{
-    Result, bail, error, limit_stored_page_sets,
-    version2::{Layout, with_layout},
+    Error, ErrorKind, Result, bail, error,
+    format::{
+        self,
+        legacy::{Layout, Schema},
+    },
+    limit_stored_page_sets,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,11 +51,23 @@ pub(crate) struct StoredContent<'a> {
 }
 
 impl StoredContent<'_> {
-    pub fn decode_payloads<C: DeserializeOwned, R: DeserializeOwned>(&self) -> Result<(C, Vec<R>)> {
-        let records = self.records.iter().map(|record| decode_payload(record));
-        with_layout(Layout::from_version(self.version), || {
-            Ok((decode_payload(self.checkpoint)?, records.collect::<Result<_>>()?))
-        })
+    /// The schemas describe `C` and `R` in the versions before 4.
+    pub fn decode_payloads<C: DeserializeOwned, R: DeserializeOwned>(
+        &self,
+        checkpoint_schema: &Schema,
+        record_schema: &Schema,
+    ) -> Result<(C, Vec<R>)> {
+        let records = self.records.iter().map(|record| self.decode_payload(record_schema, record));
+        Ok((
+            self.decode_payload(checkpoint_schema, self.checkpoint)?,
+            records.collect::<Result<_>>()?,
+        ))
+    }
+
+    fn decode_payload<T: DeserializeOwned>(&self, schema: &Schema, payload: &[u8]) -> Result<T> {
+        Layout::from_version(self.version)
+            .decode_value(schema, payload)
+            .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, "a record", cause))
     }
 }
 
@@ -211,8 +227,8 @@ fn encode_frame(
     offset: u64,
     durable_length: u64,
 ) -> Result<Vec<u8>> {
-    let mut frame = postcard::to_extend(value, vec![0; FRAME_HEADER_BYTES])
-        .map_err(|error| error!(Internal, "cannot encode a journal record: {error}"))?;
+    let mut frame = vec![0; FRAME_HEADER_BYTES];
+    format::append_value(&mut frame, value);
     let (header, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
     let length = u32::try_from(payload.len())
         .map_err(|_| error!(LimitExceeded, "a journal record has {} bytes", payload.len()))?;
@@ -248,9 +264,4 @@ fn split_frames(image: &[u8], generation: u64) -> Result<(Vec<&[u8]>, usize)> {
         bail!(Corrupt, "the durable record at offset {length} is damaged");
     }
     Ok((payloads, length))
-}
-
-fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
-    postcard::from_bytes(payload)
-        .map_err(|error| error!(Corrupt, "cannot decode a record: {error}"))
 }

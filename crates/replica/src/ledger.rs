@@ -13,6 +13,10 @@ use std::{
 
 use lazypage_core::{
     LeaseId, Lsn, Result, SnapshotId, TransactionId, bail,
+    format::legacy::{
+        Schema,
+        replica::{LEDGER_CHANGE, LEDGER_CONTENT, VERSION1_LEDGER_CHANGE, VERSION1_LEDGER_CONTENT},
+    },
     script::{RowidAllocator, Rows, Script, ShownRow},
     version2,
     wire::SnapshotInfo,
@@ -211,10 +215,12 @@ impl Content {
 /// Returns the content of the journal, and whether it has the format of release 0.1.0.
 fn decode_content(stored: StoredContent) -> Result<(Content, bool)> {
     if stored.version == 1 {
-        let (checkpoint, records) = stored.decode_payloads()?;
+        let (checkpoint, records) = stored
+            .decode_payloads(&VERSION1_LEDGER_CONTENT, &Schema::List(&VERSION1_LEDGER_CHANGE))?;
         return Ok((version1::convert_content(checkpoint, records), true));
     }
-    let (mut content, records): (Content, Vec<Vec<Change>>) = stored.decode_payloads()?;
+    let (mut content, records): (Content, Vec<Vec<Change>>) =
+        stored.decode_payloads(&LEDGER_CONTENT, &Schema::List(&LEDGER_CHANGE))?;
     content.entries.rebuild_index();
     records.into_iter().flatten().for_each(|change| content.apply_change(change));
     Ok((content, false))

@@ -13,7 +13,6 @@ use std::{collections::VecDeque, sync::Arc};
 use lazypage_core::{
     Digest, TransactionId, count_message_bytes,
     script::{ReadToken, Script, TokenQuery, write_set::sort_keys},
-    version2::{Layout, with_layout},
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,22 +61,13 @@ impl Successors {
     }
 }
 
-/// Successors store the result, so it must never change for a given query.
-fn compute_query_digest(query: &TokenQuery) -> Digest {
-    let mut query = query.clone();
-    query.statement.expect.iter_mut().for_each(|expectation| expectation.clear_samples());
-    Digest::hash_bytes(
-        &with_layout(Layout::Version2, || postcard::to_stdvec(&query)).unwrap_or_default(),
-    )
-}
-
 fn convert_to_key(digest: Digest) -> u64 {
     u128::from_le_bytes(digest.0) as u64
 }
 
 /// Returns the dependency key of each query of `token`. A write writes those of its successor.
 pub(crate) fn iterate_token_keys(token: &ReadToken) -> impl Iterator<Item = u64> {
-    token.queries.iter().map(compute_query_digest).map(convert_to_key)
+    token.queries.iter().map(TokenQuery::compute_digest).map(convert_to_key)
 }
 
 /// Like [`iterate_token_keys`], for keys that a query shares with its successors. They are ascending.
@@ -103,7 +93,7 @@ fn list_successor_changes(
         }
         let mut next = previous.clone();
         next.statement.expect = Some(expectation.clone());
-        let [previous_digest, next_digest] = [previous, &next].map(compute_query_digest);
+        let [previous_digest, next_digest] = [previous, &next].map(TokenQuery::compute_digest);
         let change = Change::TokenSucceeded(Successor {
             id,
             previous_digest,
@@ -135,7 +125,7 @@ impl ReplicaState {
     fn rebase_token_before(&self, sequence: u64, mut token: ReadToken) -> ReadToken {
         let successors = &self.ledger.token_successors.0;
         for query in token.queries.iter_mut().filter(|_| !successors.is_empty()) {
-            let mut digest = compute_query_digest(query);
+            let mut digest = query.compute_digest();
             for successor in successors {
                 if successor.previous_digest == digest
                     && self.find_entry(successor.id).is_none_or(|it| it.sequence < sequence)
@@ -145,7 +135,7 @@ impl ReplicaState {
                         .basis
                         .iter_mut()
                         .for_each(|basis| add_own_write(basis, successor.id, None));
-                    digest = compute_query_digest(query);
+                    digest = query.compute_digest();
                 }
             }
         }

@@ -10,17 +10,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    Digest, Result, bail, count_message_bytes, error,
+    Digest, Error, ErrorKind, Result, bail, count_message_bytes, error,
+    format::{
+        encode_value,
+        legacy::{Layout, common::SCRIPT},
+    },
     limits::{MAX_SCRIPT_BYTES, check_limit},
     page::compute_checksum,
-    script::Script,
-    version2::{self, Layout, with_layout},
+    script::{Script, Value},
     wire::{
         LARGE_PARAMETER_BYTES, StagedScript, StagedValue, WriteBody, attach_parameters,
         detach_large_parameters,
     },
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::store::DeviceFile;
 
@@ -32,7 +35,7 @@ const COPY_BUFFER_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum StoredScript {
-    Journal(Bytes, #[serde(with = "version2::added_field")] Layout),
+    Journal(Bytes, Layout),
     File(Arc<Extent>),
 }
 
@@ -45,7 +48,6 @@ pub(crate) struct Extent {
     skeleton_bytes: u32,
     skeleton_checksum: u64,
     /// The encoding of both forms of the skeleton.
-    #[serde(with = "version2::added_field")]
     pub layout: Layout,
 }
 
@@ -81,13 +83,19 @@ impl Extent {
     }
 }
 
-fn encode_value(value: &impl Serialize) -> Result<Vec<u8>> {
-    postcard::to_stdvec(value).map_err(|cause| error!(Internal, "cannot encode a script: {cause}"))
+fn encode_parameter(value: &Value) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a value has a postcard encoding")
 }
 
-fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+fn decode_parameter(bytes: &[u8]) -> Result<Value> {
     postcard::from_bytes(bytes)
-        .map_err(|cause| error!(Corrupt, "cannot decode a queued script: {cause}"))
+        .map_err(|cause| error!(Corrupt, "cannot decode a queued parameter: {cause}"))
+}
+
+fn decode_skeleton(layout: Layout, bytes: &[u8]) -> Result<Script> {
+    layout
+        .decode_value(&SCRIPT, bytes)
+        .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, "a queued script", cause))
 }
 
 pub(crate) struct ScriptFile {
@@ -119,7 +127,7 @@ impl ScriptFile {
         if is_uploaded {
             check_limit("the script's size in bytes", wire_bytes, MAX_SCRIPT_BYTES)?;
         }
-        let skeleton = encode_value(&skeleton)?;
+        let skeleton = encode_value(&skeleton);
         if parameters.is_empty() && skeleton.len() <= MAX_JOURNAL_SCRIPT_BYTES {
             return Ok((StoredScript::Journal(skeleton.into(), Layout::Version4), wire_bytes));
         }
@@ -132,7 +140,7 @@ impl ScriptFile {
             skeleton_checksum: compute_checksum(&skeleton),
             layout: Layout::Version4,
         };
-        let contents = parameters.into_iter().map(|(_, value)| encode_value(&value));
+        let contents = parameters.into_iter().map(|(_, value)| encode_parameter(&value));
         let contents = contents.chain(is_skeleton_staged.then(|| encode_value(&wire_skeleton)));
         if let Err(error) = self.write_extent(&mut extent, contents, &skeleton, is_uploaded) {
             // The failed write may have filled the disk.
@@ -148,13 +156,12 @@ impl ScriptFile {
     fn write_extent(
         &self,
         extent: &mut Extent,
-        contents: impl Iterator<Item = Result<Vec<u8>>>,
+        contents: impl Iterator<Item = Vec<u8>>,
         skeleton: &[u8],
         is_uploaded: bool,
     ) -> Result<()> {
         let mut offset = extent.offset;
         for content in contents {
-            let content = content?;
             let (digest, value_bytes) = (Digest::hash_bytes(&content), convert_length(&content)?);
             extent.values.push(StagedValue { digest, value_bytes });
             self.file.write_at(offset, &content)?;
@@ -181,7 +188,7 @@ impl ScriptFile {
     pub fn load_skeleton(&self, stored: &StoredScript) -> Result<Script> {
         let extent = match stored {
             StoredScript::Journal(bytes, layout) => {
-                return with_layout(*layout, || decode_value(bytes));
+                return decode_skeleton(*layout, bytes);
             }
             StoredScript::File(extent) => extent,
         };
@@ -190,7 +197,7 @@ impl ScriptFile {
         if compute_checksum(&bytes) != extent.skeleton_checksum {
             bail!(Corrupt, "the script at offset {offset} of file outbox is damaged");
         }
-        with_layout(extent.layout, || decode_value(&bytes))
+        decode_skeleton(extent.layout, &bytes)
     }
 
     pub fn read_value(&self, offset: u64, value: StagedValue) -> Result<Vec<u8>> {
@@ -211,7 +218,7 @@ impl ScriptFile {
         if let StoredScript::File(extent) = stored {
             let parameters = (extent.parameter_positions.iter().zip(extent.iterate_values())).map(
                 |(position, (offset, value))| {
-                    Ok((*position, decode_value(&self.read_value(offset, value)?)?))
+                    Ok((*position, decode_parameter(&self.read_value(offset, value)?)?))
                 },
             );
             attach_parameters(&mut script, parameters.collect::<Result<_>>()?)?;
@@ -227,7 +234,7 @@ impl ScriptFile {
                 let inline_skeleton = if extent.has_staged_skeleton() {
                     Bytes::new()
                 } else {
-                    encode_value(&self.load_skeleton(stored)?.to_wire())?.into()
+                    encode_value(&self.load_skeleton(stored)?.to_wire()).into()
                 };
                 let staged = StagedScript { parameter_positions, values, inline_skeleton };
                 Ok(WriteBody::StagedScript(staged))

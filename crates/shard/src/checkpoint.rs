@@ -9,7 +9,13 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use lazypage_core::{
     Digest, Error, Result, UploadPriority, bail, error,
-    version2::{Layout, with_layout},
+    format::{
+        DecodeError, append_value,
+        legacy::{
+            Layout, Schema,
+            server::{SHARD_HEADER, VERSION1_SHARD_HEADER, VERSION1_VOLUME, VOLUME},
+        },
+    },
 };
 use lazypage_layers::{PendingPuts, create_object};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -17,7 +23,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::coop::consume_budget;
 
 use crate::{
-    format::{append_value, decode_value, split_version, take_value},
+    format::{self, convert_decode_error, decode_value, split_version},
     state::{ShardHeader, ShardState, Volume, version1},
 };
 
@@ -57,7 +63,7 @@ impl CheckpointId {
     }
 
     pub fn encode_pointer(self) -> Bytes {
-        append_value(vec![POINTER_VERSION], &self).into()
+        format::append_value(vec![POINTER_VERSION], &self).into()
     }
 
     pub fn decode_pointer(pointer: &[u8]) -> Result<Self> {
@@ -89,10 +95,11 @@ impl Checkpoint {
     }
 
     pub(crate) async fn encode(&self) -> Bytes {
-        let mut output =
-            append_value(vec![CHECKPOINT_VERSION], &(&self.header, self.volumes.len()));
+        let mut output = vec![CHECKPOINT_VERSION];
+        append_value(&mut output, &self.header);
+        append_value(&mut output, &self.volumes.len());
         for volume in &self.volumes {
-            output = append_value(output, volume);
+            append_value(&mut output, volume);
             consume_budget().await;
         }
         let digest = Digest::hash_bytes(&output);
@@ -109,21 +116,29 @@ impl Checkpoint {
             bail!(Corrupt, "a {FORMAT_NAME} of {} bytes does not match its digest", input.len());
         };
         let layout = Layout::from_version(version);
-        match version {
-            1 => Self::decode_body::<version1::ShardHeader, version1::Volume>(body, layout).await,
-            _ => Self::decode_body::<ShardHeader, Volume>(body, layout).await,
-        }
+        let checkpoint = if version == 1 {
+            let schemas = [&VERSION1_SHARD_HEADER, &VERSION1_VOLUME];
+            Self::decode_body::<version1::ShardHeader, version1::Volume>(body, layout, schemas)
+                .await
+        } else {
+            Self::decode_body::<ShardHeader, Volume>(body, layout, [&SHARD_HEADER, &VOLUME]).await
+        };
+        checkpoint.map_err(|cause| convert_decode_error(FORMAT_NAME, cause))
     }
 
-    async fn decode_body<H, V>(mut body: &[u8], layout: Layout) -> Result<Self>
+    async fn decode_body<H, V>(
+        mut body: &[u8],
+        layout: Layout,
+        [header_schema, volume_schema]: [&Schema; 2],
+    ) -> Result<Self, DecodeError>
     where
         H: DeserializeOwned + Into<ShardHeader>,
         V: DeserializeOwned + Into<Volume>,
     {
-        let header = with_layout(layout, || take_value::<H>(FORMAT_NAME, &mut body))?.into();
+        let header = layout.take_value::<H>(header_schema, &mut body)?.into();
         let mut volumes = Vec::new();
-        for _ in 0..take_value::<usize>(FORMAT_NAME, &mut body)? {
-            let volume = with_layout(layout, || take_value::<V>(FORMAT_NAME, &mut body))?;
+        for _ in 0..layout.take_value::<usize>(&Schema::Unsigned, &mut body)? {
+            let volume = layout.take_value::<V>(volume_schema, &mut body)?;
             volumes.push(Arc::new(volume.into()));
             consume_budget().await;
         }

@@ -1,4 +1,4 @@
-//! The commands of a shard's log. Field and variant order is the stored format: append only.
+//! The commands of a shard's log. Their tags are the stored format: see docs/formats.md.
 
 use std::sync::Arc;
 
@@ -6,8 +6,14 @@ use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageDelta, PageIndex,
     PageSize, Result, SnapshotId, TransactionId, VolumeId,
+    format::{
+        append_value,
+        legacy::{
+            Layout,
+            server::{COMMAND, VERSION1_COMMAND},
+        },
+    },
     script::{CatalogChange, RowidChanges},
-    version2::{Layout, with_layout},
     wire::{NamedSnapshot, SnapshotInfo},
 };
 use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
@@ -16,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     RebuildReport,
     background::HotPages,
-    format::{append_value, decode_value, split_version},
+    format::{convert_decode_error, split_version},
     shared_input::{deserialize_deltas, share_input},
     state::{ValuePart, Volume, version1},
 };
@@ -49,18 +55,22 @@ pub(crate) struct Command {
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        let byte_count = postcard::experimental::serialized_size(self).unwrap_or(0);
-        let mut output = Vec::with_capacity(1 + byte_count);
+        // The log keeps the buffer, so it should have little spare capacity.
+        let untagged_bytes = postcard::experimental::serialized_size(self).unwrap_or(0);
+        let mut output = Vec::with_capacity(untagged_bytes + untagged_bytes / 32 + 96);
         output.push(COMMAND_VERSION);
-        append_value(output, self).into()
+        append_value(&mut output, self);
+        output.into()
     }
 
     pub fn decode(input: &Bytes) -> Result<Self> {
         let (version, body) = split_version(FORMAT_NAME, COMMAND_VERSION, input)?;
-        with_layout(Layout::from_version(version), || match version {
-            1 => decode_value::<version1::Command>(FORMAT_NAME, body).map(Into::into),
-            _ => share_input(input, || decode_value(FORMAT_NAME, body)),
-        })
+        let layout = Layout::from_version(version);
+        let command = match version {
+            1 => layout.decode_value::<version1::Command>(&VERSION1_COMMAND, body).map(Into::into),
+            _ => share_input(input, || layout.decode_value(&COMMAND, body)),
+        };
+        command.map_err(|cause| convert_decode_error(FORMAT_NAME, cause))
     }
 }
 

@@ -1,9 +1,12 @@
-//! The encoding of commands, checkpoints and checkpoint pointers: a version byte, then postcard.
+//! The encoding of a shard's stored values: a version byte, then the value.
+//!
+//! Commands and checkpoints have tagged fields. Checkpoint pointers, owner records and markers are
+//! positional postcard values, which cannot gain a field without a new version.
 
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error, format::DecodeError};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Appends `value` to `output`.
+/// Appends the positional encoding of `value` to `output`.
 pub(crate) fn append_value(output: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, output).expect("every stored type has a postcard encoding")
 }
@@ -24,17 +27,14 @@ pub(crate) fn split_version<'a>(
     }
 }
 
-/// Decodes one value from the start of `input`, and advances `input` past it.
-pub(crate) fn take_value<T: DeserializeOwned>(format: &str, input: &mut &[u8]) -> Result<T> {
-    let value;
-    (value, *input) = postcard::take_from_bytes(input)
-        .map_err(|cause| error!(Corrupt, "cannot decode a {format}: {cause}"))?;
-    Ok(value)
+pub(crate) fn convert_decode_error(format: &str, cause: DecodeError) -> Error {
+    Error::from_decode_error(ErrorKind::Corrupt, &format!("a {format}"), cause)
 }
 
-/// Decodes exactly one value.
-pub(crate) fn decode_value<T: DeserializeOwned>(format: &str, mut body: &[u8]) -> Result<T> {
-    let value = take_value(format, &mut body)?;
+/// Decodes exactly one positional value.
+pub(crate) fn decode_value<T: DeserializeOwned>(format: &str, body: &[u8]) -> Result<T> {
+    let (value, body) = postcard::take_from_bytes(body)
+        .map_err(|cause| error!(Corrupt, "cannot decode a {format}: {cause}"))?;
     if !body.is_empty() {
         bail!(Corrupt, "a {format} has {} trailing bytes", body.len());
     }

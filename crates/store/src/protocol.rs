@@ -1,4 +1,4 @@
-//! The messages of the store service: a version byte, a postcard value, and a raw payload.
+//! The messages of the store service: a version byte, a tagged value, and a raw payload.
 //!
 //! The value of a request is (set id, [`Request`]), and that of a reply (set id, store name, [`Reply`]).
 
@@ -8,13 +8,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lazypage_core::{Result, bail, error};
+use lazypage_core::format::{Input, append_value};
+use lazypage_core::{Error, ErrorKind, Result, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 4;
 
 /// The largest object.
 pub const MAX_OBJECT_BYTES: usize = 250 << 20;
@@ -152,8 +153,8 @@ pub(crate) fn encode_message<'a>(
     message: &impl Serialize,
     payload: impl IntoIterator<Item = &'a Bytes> + Clone,
 ) -> Bytes {
-    let mut output = postcard::to_extend(message, vec![PROTOCOL_VERSION])
-        .expect("store messages hold only types that postcard can encode");
+    let mut output = vec![PROTOCOL_VERSION];
+    append_value(&mut output, message);
     output.reserve_exact(payload.clone().into_iter().map(Bytes::len).sum());
     payload.into_iter().for_each(|part| output.extend_from_slice(part));
     output.into()
@@ -161,12 +162,13 @@ pub(crate) fn encode_message<'a>(
 
 /// Returns the message and its payload.
 pub(crate) fn decode_message<T: DeserializeOwned>(input: &Bytes) -> Result<(T, Bytes)> {
-    let Some((&PROTOCOL_VERSION, body)) = input.split_first() else {
+    let Some((&PROTOCOL_VERSION, mut payload)) = input.split_first() else {
         let version = input.first();
         bail!(UnsupportedVersion, "store message version {version:?} is not {PROTOCOL_VERSION}");
     };
-    let (message, payload) = postcard::take_from_bytes(body)
-        .map_err(|cause| error!(InvalidArgument, "cannot decode a store message: {cause}"))?;
+    let message = Input::Message.take_value(&mut payload).map_err(|cause| {
+        Error::from_decode_error(ErrorKind::InvalidArgument, "a store message", cause)
+    })?;
     Ok((message, input.slice_ref(payload)))
 }
 

@@ -4,13 +4,14 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use lazypage_core::format::{Input, encode_value};
 use lazypage_core::page::compute_checksum;
 use lazypage_core::{Digest, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::first_flight::{KEY_LIFETIME, MAX_AGE_ERROR, ServerKey};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 4;
 
 /// Identifies an endpoint by its `host:port` text, without revealing it.
 pub(crate) type EndpointHash = u32;
@@ -55,11 +56,11 @@ impl DatedKey {
 
 impl Hints {
     pub fn encode_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(FORMAT_VERSION, self)).unwrap_or_default()
+        [vec![FORMAT_VERSION], encode_value(self)].concat()
     }
 
     pub fn decode_bytes(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        Input::Message.decode_value(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
     }
 
     #[cfg(feature = "server")]

@@ -36,7 +36,7 @@ pub const TOKEN_KEYS_FILE: &str = "token-keys.toml";
 /// The private key that signs tokens of any access level. Servers do not read it.
 pub const TOKEN_ISSUER_FILE: &str = "token-issuer.pem";
 
-const PEER_ALPN: &[u8] = b"lazypage-peer/3";
+const PEER_ALPN: &[u8] = b"lazypage-peer/4";
 
 /// Which certificate to rotate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,9 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import lazypage
 from support import Cluster, check_result, exit_with_status, wait_until
 from support_transport import (
+    build_exchange,
     create_device_token,
-    encode_exchange,
-    encode_varint,
     get_leader_name,
     read_memory_mib,
     send_request,
@@ -33,9 +32,9 @@ limit_mib = read_memory_mib(pid) + REQUEST_MEMORY_MIB
 
 def send_write(block_count):
     """Sends an Exchange with one script, which the node records on LSN 1."""
-    reservation = b"\1\0\1\0" + encode_varint(block_count) + bytes(2)
-    sql, reference = "INSERT INTO job VALUES ('new')", os.urandom(16) + b"\0\0"
-    exchange = encode_exchange(sql, reference, rowids=reservation, record_lsn=1)
+    reservation = {1: {1: [{1: block_count}]}}  # Reserved, with the blocks 0..block_count.
+    sql, reference = "INSERT INTO job VALUES ('new')", {0: os.urandom(16)}
+    exchange = build_exchange(sql, reference, rowids=reservation, record_lsn=1)
     return send_request(cluster, leader_name, token, volume, exchange).read()
 
 

@@ -12,8 +12,9 @@ import uuid
 
 from support import Cluster, check_result, exit_with_status, get_json
 from support_transport import (
+    build_exchange,
     create_device_token,
-    encode_exchange,
+    decode_frame,
     get_leader_name,
     read_frames,
     send_request,
@@ -22,7 +23,7 @@ from support_transport import (
 ERASED_VALUE, OLD_LSN = "door code 4711", 2
 CURRENT_VALUE, CURRENT_LSN = "door code none", 3
 QUERY = "SELECT json_extract(1, content) FROM note"  # Its error message quotes `content`.
-FIND_OUTCOME, OUTCOME_FRAME = bytes([5]), 4
+FIND_OUTCOME, OUTCOME_FRAME = 5, 4
 
 cluster = Cluster()
 volume = cluster.create_volume("CREATE TABLE note(content)")
@@ -37,36 +38,37 @@ def call_node(operation):
     return list(read_frames(send_request(cluster, leader_name, token, volume, operation)))
 
 
-def encode_recording(known_snapshot, lsn=OLD_LSN, sql=QUERY):
+def build_recording(known_snapshot, lsn=OLD_LSN, sql=QUERY):
     """Returns an Exchange with the script `sql`, which the node records on `lsn`."""
-    reference = os.urandom(16) + b"\0\0"
-    return encode_exchange(sql, reference, known_snapshot=known_snapshot, record_lsn=lsn)
+    reference = {0: os.urandom(16)}
+    return build_exchange(sql, reference, known_snapshot=known_snapshot, record_lsn=lsn)
 
 
 def find_snapshot_ids(lsn):
     """Returns the snapshot ids in the reply to `FindOutcome` for the transaction of `lsn`."""
     commit = next(it for it in get_json("volume", "log", volume)["commits"] if it["lsn"] == lsn)
-    frames = call_node(FIND_OUTCOME + uuid.UUID(commit["transaction_id"]).bytes + b"\0\1\0\0")
-    # An Outcome frame has a tag, its kind, the id, the kind of outcome, the LSN and the hash.
-    return [frame[19:36] for frame in frames if frame[1] == OUTCOME_FRAME]
+    reference = {0: uuid.UUID(commit["transaction_id"]).bytes, 2: True}
+    frames = map(decode_frame, call_node({FIND_OUTCOME: {0: reference}}))
+    # The tags are those of `outcome`, `Committed` and `snapshot`.
+    return [content[1][0][0] for tag, content in frames if tag == OUTCOME_FRAME]
 
 
 snapshot_ids = find_snapshot_ids(OLD_LSN)
 cases = [
-    ("control, without the hash", b"\0"),
-    *(("with the hash", b"\1" + it) for it in snapshot_ids),
+    ("control, without the hash", None),
+    *(("with the hash", snapshot_id) for snapshot_id in snapshot_ids),
 ]
 for name, known_snapshot in cases:
-    reply = b"".join(call_node(encode_recording(known_snapshot)))
+    reply = b"".join(call_node(build_recording(known_snapshot)))
     check_result(
         f"{name}: recording on LSN {OLD_LSN}", ERASED_VALUE.encode() not in reply, reply[:90]
     )
 
-call_node(encode_recording(b"\0", CURRENT_LSN, f"INSERT INTO note VALUES ('{CURRENT_VALUE}')"))
+call_node(build_recording(None, CURRENT_LSN, f"INSERT INTO note VALUES ('{CURRENT_VALUE}')"))
 rows = cluster.read_committed_rows(volume, "SELECT content FROM note")
 check_result("control: the device's write commits", rows == [(CURRENT_VALUE,)] * 2, rows)
-snapshot_id = b"".join(find_snapshot_ids(CURRENT_LSN + 1))
-reply = b"".join(call_node(encode_recording(b"\1" + snapshot_id, CURRENT_LSN + 1)))
+[snapshot_id] = find_snapshot_ids(CURRENT_LSN + 1)
+reply = b"".join(call_node(build_recording(snapshot_id, CURRENT_LSN + 1)))
 check_result(
     "control: recording on that commit with its hash", CURRENT_VALUE.encode() in reply, reply[:90]
 )

@@ -2,18 +2,19 @@
 //!
 //! A frame is `magic (4) | version (4) | length (8) | CRC-32C (4) | payload`, little-endian. The
 //! checksum also covers the segment number and the frame's offset, so a frame is valid only where
-//! it was written. A payload is a sequence of postcard-encoded [`Item`]s.
+//! it was written. A payload is a sequence of [`Item`]s.
 
 use std::io;
 
+use lazypage_format::legacy::{Layout, server::LOG_ITEM};
 use serde::{Deserialize, Serialize};
 
 use super::group_log::Record;
 use crate::{GroupId, NodeId};
 
 const MAGIC: [u8; 4] = *b"LZWL";
-/// Version 2 only adds kinds of items and records.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 only adds kinds of items and records. Version 4 has tagged fields. No release wrote 3.
+const FORMAT_VERSION: u32 = 4;
 const CHECKSUM_OFFSET: usize = 16;
 pub(super) const FRAME_HEADER_BYTES: usize = 20;
 
@@ -44,7 +45,7 @@ pub(super) enum SegmentEnd {
 }
 
 pub(super) fn encode_item(item: &Item, frame: &mut Vec<u8>) {
-    postcard::to_io(item, frame).expect("writing to a vector cannot fail");
+    lazypage_format::append_value(frame, item);
 }
 
 pub(super) fn compute_checksum(frame: &[u8], segment: u64, offset: u64) -> u32 {
@@ -87,11 +88,12 @@ pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSeg
         }
         offset += FRAME_HEADER_BYTES + payload.len();
         while !payload.is_empty() {
-            let (item, rest) = postcard::take_from_bytes(payload).map_err(|error| {
-                io::Error::other(format!("segment {segment} has an unreadable record: {error}"))
-            })?;
+            let item = Layout::from_version(version).take_value(&LOG_ITEM, &mut payload).map_err(
+                |error| {
+                    io::Error::other(format!("segment {segment} has an unreadable record: {error}"))
+                },
+            )?;
             items.push(item);
-            payload = rest;
         }
     }
     let end = if offset == data.len() {

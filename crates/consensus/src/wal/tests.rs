@@ -164,28 +164,30 @@ async fn unknown_version_and_other_node_are_refused() {
     assert!(error.to_string().contains("belongs to node 1"), "{error}");
 
     let mut frame = disk.get_image()[&1].clone();
-    frame[4] = 3;
+    frame[4] = 5;
     let checksum = format::compute_checksum(&frame, 1, 0);
     frame[16..20].copy_from_slice(&checksum.to_le_bytes());
     disk.set_image([(1, frame)].into());
     let error = Wal::open(1, disk.open_handle(), SEGMENT_BYTES).await.err().unwrap();
-    assert!(error.to_string().contains("format version 3"), "{error}");
+    assert!(error.to_string().contains("format version 5"), "{error}");
 }
 
 #[test]
-fn encoding_of_version_1_is_stable() {
+fn frame_of_version_1_is_decoded() {
     let membership = Configuration { voter_sets: vec![[1, 2].into()], nodes: [1, 2, 3].into() };
     let entry = Entry { log_id: LogId::new(4, 5), payload: EntryPayload::Membership(membership) };
-    let mut encoded = Vec::new();
-    for record in
-        [Record::Vote(Vote::new_elected(6, 7)), Record::Append(vec![entry]), build_append(8, 1)]
-    {
-        format::encode_item(&Item::Record(9, record), &mut encoded);
-    }
+    let records =
+        [Record::Vote(Vote::new_elected(6, 7)), Record::Append(vec![entry]), build_append(8, 1)];
     let vote = [1, 9, 1, 6, 1, 7, 1];
     let membership = [1, 9, 2, 1, 4, 5, 2, 1, 2, 1, 2, 3, 1, 2, 3];
     let commands = [1, 9, 2, 1, 1, 8, 1, 0, 1, 1, 1];
-    assert_eq!(encoded, [&vote[..], &membership, &commands].concat());
+    let mut frame = [&[0; format::FRAME_HEADER_BYTES][..], &vote, &membership, &commands].concat();
+    format::seal_frame(&mut frame, 1, 0);
+    frame[4] = 1;
+    let checksum = format::compute_checksum(&frame, 1, 0);
+    frame[16..20].copy_from_slice(&checksum.to_le_bytes());
+    let items = format::decode_segment(&frame, 1).unwrap().items;
+    assert_eq!(items, records.map(|record| Item::Record(9, record)));
 }
 
 #[tokio::test]

@@ -107,8 +107,8 @@ pub struct Counters {
 /// The value of each [`Setting`], and the [`Counters`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
-    specified_bits: u16,
-    value_bits: u16,
+    pub(super) specified_bits: u16,
+    pub(super) value_bits: u16,
     pub counters: Counters,
 }
 

@@ -1,6 +1,6 @@
-//! Message encoding: one tag byte, then postcard, either plain or as one zstd frame.
+//! Message encoding: one tag byte, then a [`format`] value, either plain or as one zstd frame.
 //!
-//! An envelope is its token, as a postcard string, and then a message. The token is never
+//! An envelope is its token, as a varint length and UTF-8, and then a message. The token is never
 //! compressed: beside text that others choose, its compressed length would reveal it.
 //! In a reply, each frame is preceded by its length as a little-endian `u32`.
 
@@ -15,9 +15,10 @@ use super::{
     delta_filter::{apply_filter, reverse_filter},
 };
 use crate::{
-    Result, bail,
+    Error, ErrorKind, Result, bail,
     decoded_size::limit_decoded_size,
     error,
+    format::{self, Input},
     limits::{MAX_MESSAGE_BYTES, check_limit},
     page::{with_compressor, with_decompressor},
 };
@@ -36,8 +37,7 @@ const REPLY_COMPRESSION_LEVEL: i32 = 1;
 const MAX_DICTIONARY_BYTES: usize = 4 << 10;
 
 fn serialize_body(message: &impl Serialize) -> Result<Vec<u8>> {
-    let body = postcard::to_stdvec(message)
-        .map_err(|error| error!(Internal, "cannot encode a message: {error}"))?;
+    let body = format::encode_value(message);
     check_limit("the message size in bytes", body.len() + 1, MAX_MESSAGE_BYTES)?;
     Ok(body)
 }
@@ -62,7 +62,8 @@ fn pack_body(body: Vec<u8>, level: Option<i32>, dictionary: &[u8]) -> (u8, Vec<u
 }
 
 fn build_envelope(token: &str, (tag, payload): (u8, Vec<u8>)) -> Result<Bytes> {
-    let envelope = [&serialize_body(&token)?[..], &[tag], &payload].concat();
+    let token = postcard::to_stdvec(token).expect("a string has a postcard encoding");
+    let envelope = [&token[..], &[tag], &payload].concat();
     check_limit("the message size in bytes", envelope.len(), MAX_MESSAGE_BYTES)?;
     Ok(envelope.into())
 }
@@ -77,7 +78,7 @@ fn build_frame((tag, payload): (u8, Vec<u8>)) -> Bytes {
     [&(payload.len() as u32 + 1).to_le_bytes()[..], &[tag], &payload].concat().into()
 }
 
-/// Returns the postcard bytes of the message `input`.
+/// Returns the uncompressed value of the message `input`.
 fn unpack_body<'a>(input: &'a [u8], dictionary: &[u8]) -> Result<Cow<'a, [u8]>> {
     check_limit("the message size in bytes", input.len(), MAX_MESSAGE_BYTES)?;
     Ok(match input.split_first() {
@@ -91,12 +92,13 @@ fn unpack_body<'a>(input: &'a [u8], dictionary: &[u8]) -> Result<Cow<'a, [u8]>> 
 }
 
 fn decode_message<T: DeserializeOwned>(input: &[u8]) -> Result<T> {
-    let body = unpack_body(input, &[])?;
-    match limit_decoded_size(|| postcard::take_from_bytes(&body))? {
-        Ok((message, [])) => Ok(message),
-        Ok((_, rest)) => bail!(InvalidArgument, "a message has {} trailing bytes", rest.len()),
-        Err(error) => bail!(InvalidArgument, "cannot decode a message: {error}"),
-    }
+    decode_limited_value("a message", &unpack_body(input, &[])?)
+}
+
+/// Decodes `subject`, which is part of a message, within the limits on a message's memory.
+pub(super) fn decode_limited_value<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T> {
+    limit_decoded_size(|| Input::Message.decode_value(bytes))?
+        .map_err(|cause| Error::from_decode_error(ErrorKind::InvalidArgument, subject, cause))
 }
 
 fn decompress_body(frame: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {

@@ -3,14 +3,16 @@
 //! Each large parameter is encoded as one staged value, so a retry with the same parameter uploads
 //! nothing. The *skeleton* is the script with NULL in place of those parameters. It is sent with
 //! the write, or as the last staged value if it is large too.
+//!
+//! A parameter is a [`Value`] in postcard. Digests and offsets refer to those bytes, so that encoding
+//! never changes.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::codec::decode_limited_value;
 use crate::{
-    CompressedPage, Digest, PageIndex, PageSize, Result, bail, count_message_bytes,
-    decoded_size::limit_decoded_size,
-    error,
+    CompressedPage, Digest, PageIndex, PageSize, Result, bail, count_message_bytes, error,
     limits::{MAX_CHUNK_BYTES, MAX_SCRIPT_BYTES, check_limit},
     script::{Script, Value},
 };
@@ -141,15 +143,16 @@ impl StagedScript {
     ///
     /// The skeleton is limited to [`MAX_SCRIPT_BYTES`].
     pub fn assemble_script(&self, mut contents: Vec<Vec<u8>>) -> Result<Script> {
-        let describe = |cause| error!(InvalidArgument, "cannot decode a staged script: {cause}");
+        let describe = |cause: postcard::Error| {
+            error!(InvalidArgument, "cannot decode a staged value: {cause}")
+        };
         let staged_skeleton = contents.pop_if(|_| self.inline_skeleton.is_empty());
         let skeleton = staged_skeleton.as_deref().unwrap_or(&self.inline_skeleton);
         let (value_count, position_count) = (contents.len(), self.parameter_positions.len());
         if value_count != position_count {
             bail!(InvalidArgument, "{value_count} staged values have {position_count} positions");
         }
-        let mut script =
-            limit_decoded_size(|| postcard::from_bytes(skeleton))?.map_err(describe)?;
+        let mut script = decode_limited_value("a staged script", skeleton)?;
         check_limit("the script size in bytes", count_message_bytes(&script), MAX_SCRIPT_BYTES)?;
         let parameters = (self.parameter_positions.iter().zip(contents))
             .map(|(position, content)| Ok((*position, postcard::from_bytes(&content)?)));
@@ -180,7 +183,7 @@ mod tests {
             detach_large_parameters(&mut script).into_iter().unzip();
         let mut contents: Vec<_> =
             values.iter().map(|value| postcard::to_stdvec(value).unwrap()).collect();
-        let mut skeleton = postcard::to_stdvec(&script).unwrap();
+        let mut skeleton = crate::format::encode_value(&script);
         if !is_skeleton_inline {
             contents.push(std::mem::take(&mut skeleton));
         }

@@ -3,7 +3,17 @@
 //! A filter covers 64 consecutive blocks, and maps 32-bit fingerprints of transaction ids to
 //! blocks. It has no false negatives.
 
-use lazypage_core::{Lsn, OutcomeRecord, SnapshotHash, TransactionId, version1, version2};
+use lazypage_core::{
+    Lsn, OutcomeRecord, SnapshotHash, TransactionId,
+    format::{
+        self, Input,
+        legacy::{
+            Layout,
+            common::{OUTCOME_RECORD, VERSION1_OUTCOME_RECORD},
+        },
+    },
+    version1,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{BlobRange, Metadata, append_value, take_value};
@@ -24,47 +34,48 @@ pub struct CommitRecord {
     pub page_count: u32,
 }
 
-#[derive(Debug, Clone, PartialEq, Deserialize)]
-#[serde(from = "StoredRecord<OutcomeRecord>")]
+#[derive(Debug, Clone, PartialEq)]
 #[allow(clippy::large_enum_variant, reason = "at least half of all records are outcomes")]
 pub(crate) enum Record {
     Commit(CommitRecord),
     Outcome(OutcomeRecord),
 }
 
-/// The encoding of a [`Record`]. A merge rewrites the outcomes of older versions as the current one.
+/// The first byte of a [`Record`]. A merge rewrites the outcomes of older versions as the current one.
 #[derive(Serialize, Deserialize)]
-enum StoredRecord<T> {
-    Commit(CommitRecord),
-    OutcomeVersion1(version1::OutcomeRecord),
-    OutcomeVersion2(#[serde(deserialize_with = "version2::deserialize")] OutcomeRecord),
-    OutcomeVersion3(#[serde(deserialize_with = "version2::deserialize_version3")] OutcomeRecord),
-    Outcome(T),
-}
-
-impl From<StoredRecord<OutcomeRecord>> for Record {
-    fn from(stored: StoredRecord<OutcomeRecord>) -> Self {
-        match stored {
-            StoredRecord::Commit(commit) => Self::Commit(commit),
-            StoredRecord::OutcomeVersion1(outcome) => Self::Outcome(outcome.into()),
-            StoredRecord::OutcomeVersion2(outcome)
-            | StoredRecord::OutcomeVersion3(outcome)
-            | StoredRecord::Outcome(outcome) => Self::Outcome(outcome),
-        }
-    }
-}
-
-impl Serialize for Record {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::Commit(commit) => StoredRecord::Commit(*commit),
-            Self::Outcome(outcome) => StoredRecord::Outcome(outcome),
-        }
-        .serialize(serializer)
-    }
+enum RecordKind {
+    Commit,
+    OutcomeVersion1,
+    OutcomeVersion2,
+    OutcomeVersion3,
+    Outcome,
 }
 
 impl Record {
+    fn append_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Commit(commit) => append_value(output, &(RecordKind::Commit, commit)),
+            Self::Outcome(outcome) => {
+                append_value(output, &RecordKind::Outcome);
+                format::append_value(output, outcome);
+            }
+        }
+    }
+
+    /// Decodes one record and advances `input` past it.
+    fn take_from(input: &mut &[u8]) -> Result<Self> {
+        let outcome = match take_value(input)? {
+            RecordKind::Commit => return take_value(input).map(Self::Commit),
+            RecordKind::OutcomeVersion1 => Layout::Version2
+                .take_value::<version1::OutcomeRecord>(&VERSION1_OUTCOME_RECORD, input)
+                .map(Into::into),
+            RecordKind::OutcomeVersion2 => Layout::Version2.take_value(&OUTCOME_RECORD, input),
+            RecordKind::OutcomeVersion3 => Layout::Version3.take_value(&OUTCOME_RECORD, input),
+            RecordKind::Outcome => Input::Record.take_value(input),
+        };
+        outcome.map(Self::Outcome).map_err(LayerError::corrupt)
+    }
+
     pub fn get_lsn(&self) -> Lsn {
         match self {
             Self::Commit(commit) => commit.lsn,
@@ -90,7 +101,7 @@ pub(crate) struct RecordBlockBuilder {
 
 impl RecordBlockBuilder {
     pub fn add_record(&mut self, record: &Record) {
-        append_value(&mut self.records, record);
+        record.append_to(&mut self.records);
         if self.record_count == 0 {
             self.entry.first_lsn = record.get_lsn();
         }
@@ -137,7 +148,7 @@ impl Metadata for RecordBlock {
         }
         let mut block = Self { records: Vec::new(), encoded_length: payload.len() };
         while !payload.is_empty() {
-            block.records.push(take_value(&mut payload)?);
+            block.records.push(Record::take_from(&mut payload)?);
         }
         block.records.shrink_to_fit();
         Ok(block)

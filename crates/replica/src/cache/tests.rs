@@ -5,6 +5,21 @@ use crate::MemoryStore;
 
 const PAGE: [u8; 4096] = [7; 4096];
 
+/// The leading fields of [`Checkpoint`].
+#[derive(Serialize)]
+struct StoredCheckpoint<'a> {
+    identity: Option<VolumeIdentity>,
+    index: StoredIndex<'a>,
+}
+
+/// The stored fields of [`Index`].
+#[derive(Serialize)]
+struct StoredIndex<'a> {
+    entries: &'a [(PageVersion, Entry)],
+    use_count: u64,
+    shared_lsn: Lsn,
+}
+
 fn create_entry(slot: u32) -> Entry {
     Entry { validity: Validity::Until(1), slot, checksum: compute_checksum(&PAGE), last_use: 0 }
 }
@@ -13,11 +28,8 @@ fn create_entry(slot: u32) -> Entry {
 fn open_cache(entries: &[(PageVersion, Entry)], records: &[Record]) -> PageCache {
     let store = MemoryStore::from_files([("pages".to_owned(), PAGE.repeat(2))].into());
     let (mut journal, _) = Journal::open(&store, "index", decode_content).unwrap();
-    // The stored fields of `Index`: `entries`, `use_count` and `shared_lsn`.
-    let index = (entries, 0u64, 1u64);
-    journal
-        .write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default(), "", 0u32))
-        .unwrap();
+    let index = StoredIndex { entries, use_count: 0, shared_lsn: 1 };
+    journal.write_checkpoint(&StoredCheckpoint { identity: None, index }).unwrap();
     records.iter().for_each(|record| journal.append(record).unwrap());
     PageCache::open(&store, None, 1 << 20).unwrap()
 }

@@ -1,6 +1,9 @@
 //! Stores the changes of several steps as one journal record.
 
-use lazypage_core::{Result, error};
+use lazypage_core::{
+    Result,
+    format::{Input, encode_value},
+};
 
 use super::Content;
 use crate::ReplicaState;
@@ -17,8 +20,7 @@ impl ReplicaState {
             return update(self);
         }
         self.ledger.prepare_journal()?;
-        let previous_bytes = postcard::to_stdvec(&self.ledger.content)
-            .map_err(|cause| error!(Internal, "cannot encode the replica's state: {cause}"))?;
+        let previous_bytes = encode_value(&self.ledger.content);
         self.ledger.batch = Some(Vec::new());
         let result = update(self);
         let (changes, journal) =
@@ -29,7 +31,7 @@ impl ReplicaState {
             let _ = journal.append(&&changes[..0]);
         } else {
             let mut content: Content =
-                postcard::from_bytes(&previous_bytes).expect("the state was just encoded");
+                Input::Record.decode_value(&previous_bytes).expect("the state was just encoded");
             content.entries.rebuild_index();
             content.entries.ended_entries = self.ledger.get_ended_entries().take();
             self.ledger.content = content;

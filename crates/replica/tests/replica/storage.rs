@@ -240,7 +240,7 @@ fn unknown_format_version_and_other_volume_are_refused() {
         ReplicaState::open(&MemoryStore::from_files(files.clone()), volume, 1 << 20).err().unwrap()
     };
     assert_eq!(open(&files, "other").kind, ErrorKind::InvalidArgument);
-    files.get_mut("state.0").unwrap()[8] = 4;
+    files.get_mut("state.0").unwrap()[8] = 5;
     assert_eq!(open(&files, "volume").kind, ErrorKind::UnsupportedVersion);
 }
 

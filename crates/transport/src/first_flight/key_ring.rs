@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
+use lazypage_core::format::{Input, encode_value};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustls::crypto::hpke::HpkePrivateKey;
@@ -107,7 +108,7 @@ impl KeyRing {
         self.keys.iter().map(Key::get_public_half).find(|key| key.age_ms < ADVERTISED_AGE_MS)
     }
 
-    fn encode_reply(&self, known_ids: &[KeyId]) -> Option<Vec<u8>> {
+    fn encode_reply(&self, known_ids: &[KeyId]) -> Vec<u8> {
         let copies: Vec<_> = (self.keys.iter())
             .map(|key| {
                 let is_known = known_ids.contains(&get_key_id(&key.public_key));
@@ -115,13 +116,13 @@ impl KeyRing {
                 CopiedKey { key: key.get_public_half(), private_key }
             })
             .collect();
-        postcard::to_stdvec(&copies).ok()
+        encode_value(&copies)
     }
 
     /// Adds the unknown keys of `reply`. A known key takes the higher of its two ages, so that all
     /// nodes agree after one clock has jumped.
     fn merge_reply(&mut self, reply: &[u8]) {
-        let copies: Vec<CopiedKey<'_>> = postcard::from_bytes(reply).unwrap_or_default();
+        let copies: Vec<CopiedKey<'_>> = Input::Message.decode_value(reply).unwrap_or_default();
         for CopiedKey { key: ServerKey { public_key, age_ms }, private_key } in copies {
             let age = Duration::from_millis(age_ms);
             match self.keys.iter_mut().find(|key| key.public_key == public_key) {
@@ -169,9 +170,8 @@ impl FirstFlightKeys {
     ) {
         let keys = self.clone();
         let handle_request = move |request: Bytes, responder: Responder| {
-            if let Some(reply) = keys.lock_current().encode_reply(request.as_chunks().0) {
-                responder.send_reply(reply.into());
-            }
+            let reply = keys.lock_current().encode_reply(request.as_chunks().0);
+            responder.send_reply(reply.into());
         };
         server.register_handler(Service::Keys, Arc::new(handle_request));
         let succession_age_ms = rand::random_range(SUCCESSION_AGES_MS);
@@ -238,15 +238,15 @@ mod tests {
     fn wall_clock_can_only_increase_an_age_and_other_nodes_follow() {
         let (mut ring, mut other_ring) = (KeyRing::default(), KeyRing::default());
         ring.create_key_if_due(1);
-        other_ring.merge_reply(&ring.encode_reply(&[]).unwrap());
+        other_ring.merge_reply(&ring.encode_reply(&[]));
         let (now, wall_time) = ring.update_times;
         ring.advance_time(now + HOUR, wall_time - 100 * HOUR);
         ring.advance_time(now + HOUR, wall_time - 98 * HOUR);
         assert_eq!(ring.keys[0].age, 3 * HOUR);
 
         let known_ids = [get_key_id(&ring.keys[0].public_key)];
-        ring.merge_reply(&other_ring.encode_reply(&known_ids).unwrap());
-        other_ring.merge_reply(&ring.encode_reply(&known_ids).unwrap());
+        ring.merge_reply(&other_ring.encode_reply(&known_ids));
+        other_ring.merge_reply(&ring.encode_reply(&known_ids));
         assert_eq!([ring.keys[0].age, other_ring.keys[0].age], [3 * HOUR; 2]);
         let [secret, other_secret] =
             [&ring, &other_ring].map(|ring| ring.keys[0].private_key.secret_bytes());

@@ -18,6 +18,7 @@ mod session;
 
 use std::time::Duration;
 
+use lazypage_core::format::encode_value;
 use lazypage_core::wire::{Operation, Request};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128;
 use rustls::crypto::hpke::{Hpke, HpkePublicKey};
@@ -81,7 +82,7 @@ fn get_key_id(public_key: &[u8; 32]) -> KeyId {
 fn create_offer(key: ServerKey) -> Option<([u8; 32], Offer)> {
     let mut secret = [0; 32];
     rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut secret).ok()?;
-    let plaintext = postcard::to_stdvec(&FlightSecret { secret, key_age_ms: key.age_ms }).ok()?;
+    let plaintext = encode_value(&FlightSecret { secret, key_age_ms: key.age_ms });
     let key_id = get_key_id(&key.public_key);
     let public_key = HpkePublicKey(key.public_key.into());
     let (encapsulated_key, ciphertext) =

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use lazypage_core::format::Input;
 use parking_lot::Mutex;
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::crypto::{self, Keys, Session, UnsupportedVersion};
@@ -75,7 +76,7 @@ impl ServerCrypto {
         let plaintext = HPKE
             .open(&encapsulated_key, HPKE_INFO, &offer.key_id, &offer.ciphertext, &private_key)
             .ok()?;
-        let FlightSecret { secret, key_age_ms } = postcard::from_bytes(&plaintext).ok()?;
+        let FlightSecret { secret, key_age_ms } = Input::Message.decode_value(&plaintext).ok()?;
         let flight_id = u64::from_le_bytes(*offer.encapsulated_key.first_chunk()?);
         let is_fresh = u128::from(key_age_ms.abs_diff(age_ms)) <= MAX_AGE_ERROR.as_millis();
         (is_fresh && self.accepted_flights.lock().insert_flight(flight_id, Instant::now()))

@@ -5,6 +5,7 @@ use std::any::Any;
 use std::io;
 use std::sync::Arc;
 
+use lazypage_core::format::{Input, encode_value};
 use quinn_proto::coding::Codec;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::crypto::{
@@ -245,7 +246,7 @@ pub(super) fn encode_parameters(
 ) -> Vec<u8> {
     let mut encoded = Vec::new();
     parameters.write(&mut encoded);
-    if let Some(value) = value.and_then(|value| postcard::to_stdvec(value).ok()) {
+    if let Some(value) = value.map(encode_value) {
         VarInt::from_u32(PARAMETER_ID).encode(&mut encoded);
         VarInt::from_u32(value.len() as u32).encode(&mut encoded);
         encoded.extend(value);
@@ -260,7 +261,7 @@ pub(super) fn decode_parameter<T: DeserializeOwned>(mut parameters: &[u8]) -> Op
         let length = usize::try_from(VarInt::decode(&mut parameters).ok()?.into_inner()).ok()?;
         let value = parameters.split_off(..length)?;
         if id == VarInt::from_u32(PARAMETER_ID) {
-            return postcard::from_bytes(value).ok();
+            return Input::Message.decode_value(value).ok();
         }
     }
 }

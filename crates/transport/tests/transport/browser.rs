@@ -56,14 +56,14 @@ async fn browser_gets_cors_headers_and_the_operator_certificate_also_after_its_r
         response
     };
     assert!(
-        send_request("OPTIONS /lazypage/v3", b"")
+        send_request("OPTIONS /lazypage/v4", b"")
             .await
             .contains("access-control-allow-methods: POST")
     );
     assert!(send_request("POST /lazypage/v1", b"").await.starts_with("HTTP/1.1 404"));
-    assert!(send_request("GET /lazypage/v3", b"").await.starts_with("HTTP/1.1 405"));
+    assert!(send_request("GET /lazypage/v4", b"").await.starts_with("HTTP/1.1 405"));
     let response =
-        send_request("POST /lazypage/v3", &encode_envelope(&build_envelope(10, 0)).unwrap()).await;
+        send_request("POST /lazypage/v4", &encode_envelope(&build_envelope(10, 0)).unwrap()).await;
     assert!(response.contains(&*String::from_utf8_lossy(&encode_frame(&Frame::Done).unwrap())));
 
     let renewed_key = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();

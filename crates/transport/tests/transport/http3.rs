@@ -76,13 +76,13 @@ async fn requests_are_answered_as_over_https_also_after_malformed_ones() {
         input.read_to_end(100).await.unwrap_err();
     }
     for (method, path, status) in
-        [("OPTIONS", "/", 204), ("POST", "/lazypage/v1", 404), ("GET", "/lazypage/v3", 405)]
+        [("OPTIONS", "/", 204), ("POST", "/lazypage/v1", 404), ("GET", "/lazypage/v4", 405)]
     {
         assert_eq!(send_request(&mut sender, method, path, b"").await.status(), status);
     }
     for (request_bytes, reply_bytes) in [(10, 0), (300_000, 3_000_000)] {
         let body = encode_envelope(&build_envelope(request_bytes, reply_bytes)).unwrap();
-        let response = send_request(&mut sender, "POST", "/lazypage/v3", &body).await;
+        let response = send_request(&mut sender, "POST", "/lazypage/v4", &body).await;
         assert_eq!(response.headers()["access-control-allow-origin"], "*");
         assert!(response.headers()["alt-svc"].as_bytes().starts_with(b"h3=\":8443\""));
         assert!(response.body().len() > reply_bytes);

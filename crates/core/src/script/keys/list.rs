@@ -4,7 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyEvent, RowidSet};
-use crate::{Lsn, Result, count_message_bytes, error, script::Value};
+use crate::{
+    Lsn, Result, count_message_bytes, error,
+    format::{Input, encode_value},
+    script::Value,
+};
 
 /// Above this many rowid ranges in one commit, [`KeyList::limit_size`] widens its largest sets.
 pub const MAX_KEY_RANGE_COUNT: usize = 65_536;
@@ -193,7 +197,7 @@ pub struct StoredKeyList(Bytes);
 impl StoredKeyList {
     /// Encodes `list`.
     pub fn encode_list(list: &KeyList) -> Self {
-        Self(postcard::to_stdvec(list).expect("a key list serializes").into())
+        Self(encode_value(list).into())
     }
 
     /// Decodes the list.
@@ -201,7 +205,8 @@ impl StoredKeyList {
         if self.0.is_empty() {
             return Ok(KeyList::default());
         }
-        postcard::from_bytes(&self.0)
+        Input::Record
+            .decode_value(&self.0)
             .map_err(|cause| error!(Internal, "cannot decode a stored key list: {cause}"))
     }
 }
