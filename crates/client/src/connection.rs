@@ -13,6 +13,7 @@ mod single_write;
 mod syntax;
 
 pub use boundaries::TransactionBoundaries;
+pub(crate) use boundaries::check_transaction_control;
 pub use counters::UnknownCounters;
 use lazypage_core::{
     ErrorKind, Result, bail, error,
@@ -211,7 +212,7 @@ impl Connection {
             Phase::Buffering(script) => {
                 let options = self.build_write_options(&transaction.reads)?;
                 self.unknown_counters.handle_script(&script);
-                let result = self.replica.execute_script(&script, &options);
+                let result = self.replica.commit_script(&script, &options);
                 if self.unknown_counters.is_rowid_unknown {
                     self.set_last_insert_rowid(0);
                 }

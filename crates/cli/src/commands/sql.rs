@@ -116,8 +116,9 @@ impl SqlArguments {
         let mut boundaries = TransactionBoundaries::default();
         let mut run_statements = |sql: String, line_number: usize| {
             split_statements(&sql).into_iter().try_for_each(|statement| {
-                boundaries.push_statement(statement);
-                last_rows = transaction.execute(statement, &[]).map_err(|mut error| {
+                let result = (boundaries.push_script_statement(statement))
+                    .and_then(|()| transaction.execute_script_statement(statement));
+                last_rows = result.map_err(|mut error| {
                     error.message +=
                         &format!(" (in the statement that ends in line {line_number})");
                     error
@@ -168,9 +169,6 @@ impl SqlArguments {
         if script.statements.is_empty() {
             return Err(UsageError("SQL has no statement".into()).into());
         }
-        let mut boundaries = TransactionBoundaries::default();
-        script.statements.iter().for_each(|statement| boundaries.push_statement(&statement.sql));
-        boundaries.check_closed()?;
         Ok(Input::Script(Box::new(script)))
     }
 }

@@ -1,7 +1,10 @@
 //! Finds where the transactions of a text begin and end, whether or not its statements succeed.
 
-use lazypage_core::{Result, bail, script::tokens::tokenize};
-use lazypage_script::{Verb, find_verb};
+use lazypage_core::{
+    Result, bail,
+    script::{Script, tokens::tokenize},
+};
+use lazypage_script::{Verb, find_verb, split_statements};
 
 use super::syntax::{StatementKind, classify_statement};
 
@@ -12,6 +15,29 @@ pub struct TransactionBoundaries {
     /// A malformed CREATE TRIGGER is split at its semicolons, and its END is not a COMMIT.
     is_in_trigger: bool,
     savepoints: Vec<String>,
+    /// Whether a write follows the last COMMIT or ROLLBACK.
+    has_write: bool,
+}
+
+fn is_transaction_control(sql: &str) -> bool {
+    let verbs = ["BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"];
+    let first_token = tokenize(sql).find(|token| token.text != ";");
+    first_token.is_some_and(|token| verbs.iter().any(|verb| token.is_keyword(verb)))
+}
+
+/// Fails unless the transaction control of `script` concerns only its own statements.
+///
+/// Each call is a transaction, so a BEGIN cannot include later calls, and a ROLLBACK cannot undo
+/// earlier ones. For example, `UPDATE ...; ROLLBACK` is accepted, and `ROLLBACK` alone is not.
+pub(crate) fn check_transaction_control(script: &Script) -> Result<()> {
+    if !script.statements.iter().any(|statement| is_transaction_control(&statement.sql)) {
+        return Ok(());
+    }
+    let mut boundaries = TransactionBoundaries::default();
+    for statement in &script.statements {
+        boundaries.push_script_statement(&statement.sql)?;
+    }
+    boundaries.check_closed()
 }
 
 impl TransactionBoundaries {
@@ -19,7 +45,12 @@ impl TransactionBoundaries {
     pub fn push_statement(&mut self, sql: &str) {
         let find_savepoint = |name| self.savepoints.iter().rposition(|other| *other == name);
         let ends_with_end = || tokenize(sql).last().is_some_and(|token| token.is_keyword("END"));
-        match classify_statement(sql) {
+        // The statements of a `Script` may have semicolons around them.
+        let statement = match split_statements(sql)[..] {
+            [statement] => statement,
+            _ => sql,
+        };
+        match classify_statement(statement) {
             Ok(StatementKind::Commit) if self.is_in_trigger && ends_with_end() => {
                 self.is_in_trigger = false
             }
@@ -32,8 +63,37 @@ impl TransactionBoundaries {
                 self.savepoints
                     .truncate(find_savepoint(name).map_or(usize::MAX, |index| index + 1));
             }
+            Ok(
+                StatementKind::Insert | StatementKind::UpdateOrDelete | StatementKind::OtherWrite,
+            ) => self.has_write = true,
             _ => self.has_begin |= find_verb(sql) == Verb::Begin,
         }
+    }
+
+    /// Like [`Self::push_statement`], for statements that form one commit. Fails for a COMMIT or
+    /// ROLLBACK that has neither a transaction nor a write to end.
+    pub fn push_script_statement(&mut self, sql: &str) -> Result<()> {
+        if self.is_unmatched_end(sql) && !self.has_write {
+            bail!(
+                SqlError,
+                "cannot COMMIT or ROLLBACK: no transaction is active; each call is one \
+                 transaction, so pass all its statements together"
+            );
+        }
+        self.push_statement(sql);
+        Ok(())
+    }
+
+    /// Like [`Self::push_statement`], but parses `sql` only if it is transaction control.
+    pub(crate) fn push_control_statement(&mut self, sql: &str) {
+        if is_transaction_control(sql) {
+            self.push_statement(sql);
+        }
+    }
+
+    /// Returns whether `sql` is a COMMIT or ROLLBACK without a BEGIN or SAVEPOINT before it.
+    pub(crate) fn is_unmatched_end(&self, sql: &str) -> bool {
+        !self.is_open() && matches!(find_verb(sql), Verb::Commit | Verb::Rollback)
     }
 
     /// Notes that the last statement, `sql`, has not run, and so may be the start of a malformed trigger.
@@ -52,7 +112,8 @@ impl TransactionBoundaries {
         if self.is_open() {
             bail!(
                 SqlError,
-                "no COMMIT follows BEGIN or SAVEPOINT; the transaction was rolled back"
+                "no COMMIT follows BEGIN or SAVEPOINT; the transaction was rolled back; pass \
+                 all its statements together"
             );
         }
         Ok(())

@@ -14,7 +14,10 @@ use super::{
     parse_script,
     session::{Session, normalize_script},
 };
-use crate::{Replica, Statistics, SyncReport, ViewInfo, engine::Retry, view::View};
+use crate::{
+    Replica, Statistics, SyncReport, ViewInfo, connection::check_transaction_control,
+    engine::Retry, view::View,
+};
 
 /// Settings of one read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +71,7 @@ impl Replica {
 
     /// Like [`Self::query`], for statements with named parameters and `bind` names.
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
+        check_transaction_control(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let start = self.engine.get_statistics();
         let script = Arc::new(replica.pin_script_environment(&script));
@@ -90,6 +94,7 @@ impl Replica {
         script: &Script,
         options: ReadOptions,
     ) -> Result<(SyncReport, Result<QueryResult>)> {
+        check_transaction_control(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let script = Arc::new(replica.pin_script_environment(&script));
         let (report, rows) = self.run_reported_sync(replica.plan_sync_for_read(&script))?;

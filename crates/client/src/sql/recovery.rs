@@ -9,7 +9,7 @@ use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
 use lazypage_script::may_write;
 
 use super::attempt::Attempt;
-use crate::{PendingWrite, Replica, WriteOptions};
+use crate::{PendingWrite, Replica, WriteOptions, connection::check_transaction_control};
 
 /// The number of successive retries of one write that [`Replica::watch_latest_attempt`] follows.
 const MAX_RETRY_COUNT: usize = 64;
@@ -91,6 +91,7 @@ impl Replica {
         error: Option<Error>,
         complete_entry: impl FnOnce(&mut OutboxEntry),
     ) -> Result<()> {
+        check_transaction_control(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let _writer = self.engine.acquire_writer()?;
         let mut attempt = Attempt::new(self, options, false);

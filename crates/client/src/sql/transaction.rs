@@ -16,7 +16,7 @@ use super::{
     numbers::match_numbers, pragma::Pragma, read::create_read_options, session::Session,
 };
 use crate::{
-    PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult,
+    PendingWrite, Replica, TransactionBoundaries, ViewInfo, WriteOptions, WriteResult,
     engine::WriterGuard,
     reader::{MAX_QUERY_PARAMETER_BYTES, shorten_statement},
 };
@@ -35,6 +35,7 @@ struct OpenTransaction {
     session: Session,
     /// The settings, and the statements that have succeeded.
     script: Script,
+    boundaries: TransactionBoundaries,
 }
 
 impl OpenTransaction {
@@ -42,7 +43,18 @@ impl OpenTransaction {
         session.get_reader().set_query(Arc::new(script.clone()));
         let result = session.get_connection().begin_transaction(&script, &options);
         result.map_err(|error| session.get_reader().explain_miss(error))?;
-        Ok(Self { session, script })
+        Ok(Self { session, script, boundaries: TransactionBoundaries::default() })
+    }
+
+    /// SQL can end only a nested transaction that it has begun.
+    fn refuse_unmatched_end(&self, sql: &str) -> Result<()> {
+        if self.boundaries.is_unmatched_end(sql) {
+            bail!(
+                SqlError,
+                "a COMMIT or ROLLBACK statement cannot end this transaction; use its methods"
+            );
+        }
+        Ok(())
     }
 
     fn run_statement(
@@ -73,6 +85,7 @@ impl OpenTransaction {
         self.session.get_reader().set_query(Arc::new(query));
         let result = self.session.get_connection().execute_statement(&statement, &[]);
         let output = result.map_err(|error| self.session.get_reader().explain_miss(error))?;
+        self.boundaries.push_control_statement(&statement.sql);
         self.script.statements.push(statement);
         Ok(output)
     }
@@ -165,6 +178,7 @@ impl ReadTransaction {
         statement: &Statement,
         named: &[(String, Value)],
     ) -> Result<Rows> {
+        self.0.refuse_unmatched_end(&statement.sql)?;
         match self.1.run_client_pragma(&statement.sql)? {
             Some(rows) => {
                 self.0.session.hide_pragmas(&self.1);
@@ -204,6 +218,21 @@ impl WriteTransaction {
 
     /// Like [`Self::execute`], with `bind` names and named parameters.
     pub fn run_statement(
+        &mut self,
+        statement: &Statement,
+        named: &[(String, Value)],
+    ) -> Result<Rows> {
+        self.open.refuse_unmatched_end(&statement.sql)?;
+        self.apply_statement(statement, named)
+    }
+
+    /// Runs the next statement of a script that is too large for [`Replica::execute`]. As in that
+    /// call, a COMMIT only separates parts of the script. Check it with [`TransactionBoundaries`].
+    pub fn execute_script_statement(&mut self, sql: &str) -> Result<Rows> {
+        self.apply_statement(&create_statement(sql, &[]), &[])
+    }
+
+    fn apply_statement(
         &mut self,
         statement: &Statement,
         named: &[(String, Value)],
@@ -319,7 +348,7 @@ impl WriteTransaction {
     }
 
     fn submit_claimed(self) -> Result<PendingWrite> {
-        let OpenTransaction { mut session, script } = self.open;
+        let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
         let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));

@@ -7,7 +7,10 @@ use lazypage_core::{
 use lazypage_replica::{WriteMode, derive_retry_id};
 
 use super::{attempt::Attempt, parse_script, read::list_prefetch_scripts};
-use crate::{PendingWrite, Replica, WriteOptions, WriteResult, WriteStatus};
+use crate::{
+    PendingWrite, Replica, WriteOptions, WriteResult, WriteStatus,
+    connection::check_transaction_control,
+};
 
 /// The stale attempts of a strict retry that may each outlast a reservation.
 const MAX_SLOW_ATTEMPT_COUNT: u32 = 3;
@@ -27,7 +30,7 @@ fn is_limit_refusal(error: &Error) -> bool {
 
 impl Replica {
     /// Runs `sql` as one transaction, and returns once it is acknowledged, or queued if the
-    /// replica is offline.
+    /// replica is offline. A BEGIN or SAVEPOINT that `sql` does not end is a `SqlError`.
     ///
     /// A refusal is returned as the error, and does not stay in the outbox. After `Unavailable`
     /// or `Overloaded` with a `transaction_id`, the write does stay, and a later sync sends it.
@@ -42,6 +45,16 @@ impl Replica {
 
     /// Like [`Self::execute`], for statements with named parameters and `bind` names.
     pub fn execute_script(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
+        check_transaction_control(script)?;
+        self.commit_script(script, options)
+    }
+
+    /// Like [`Self::execute_script`], and also commits the savepoints that `script` leaves open.
+    pub(crate) fn commit_script(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+    ) -> Result<WriteResult> {
         let attempt = Attempt::new(self, options, true);
         match attempt.mode {
             _ if !attempt.is_online => self.start_write(script, &attempt)?.wait_if_online(false),
@@ -61,6 +74,7 @@ impl Replica {
     /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
     /// its way, so that many can be in flight. They take effect in the order of these calls.
     pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
+        check_transaction_control(script)?;
         self.start_write(script, &Attempt::new(self, options, true))
             .map(PendingWrite::release_claim)
     }
@@ -68,6 +82,7 @@ impl Replica {
     /// Puts the write in the outbox without using the network, even if pages that it needs are not
     /// resident. A later sync, write or `wait` sends it. If it is refused, it stays in the outbox.
     pub fn queue_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
+        check_transaction_control(script)?;
         self.start_write(script, &Attempt::new(self, options, false))
     }
 
