@@ -87,6 +87,8 @@ pub struct Accesses {
     pub called_functions: BTreeSet<String>,
     /// Tables that it drops, or drops a column of.
     pub discarded_tables: BTreeSet<String>,
+    /// The target of ALTER TABLE.
+    pub altered_table: Option<String>,
     pub created_tables: BTreeSet<String>,
     /// The operation and the name, for SAVEPOINT, RELEASE and ROLLBACK TO.
     pub savepoint: Option<(String, String)>,
@@ -244,8 +246,11 @@ impl Accesses {
                 self.drops_table = true;
                 add_name(&mut self.discarded_tables, first);
             }
-            SQLITE_ALTER_TABLE if !database.is_empty() => {
-                self.discarded_tables.extend(second.map(String::from))
+            SQLITE_ALTER_TABLE => {
+                self.altered_table = second.map(String::from);
+                if !database.is_empty() {
+                    self.discarded_tables.extend(second.map(String::from))
+                }
             }
             SQLITE_CREATE_TABLE => add_name(&mut self.created_tables, first),
             _ => {}

@@ -4,6 +4,7 @@ mod row_changes;
 
 use std::collections::HashMap;
 
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::write_set::{
     ReliedKeys, VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key,
     compute_rowid_key, find_rowid_keys, sort_keys,
@@ -27,7 +28,8 @@ fn compute_table_key(name: &str) -> u64 {
     xxh3_64(name.to_ascii_lowercase().as_bytes())
 }
 
-/// Every change writes this key. Only a large write, and a DROP of the table or a column, use it.
+/// Every change writes this key. Only a large write, and a DROP or RENAME of the table or a column,
+/// use it. Keys are hashes of names, so a write after a RENAME depends on earlier ones only through it.
 fn compute_any_row_key(table_key: u64) -> u64 {
     ValueRef::Null.compute_hash(table_key)
 }
@@ -109,8 +111,10 @@ impl WriteSetRecorder {
         add_rowid_keys(&mut self.used_keys, sql, arguments.iter().copied());
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
         self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
-        let discarded_keys = accesses.discarded_tables.iter().map(|name| compute_table_key(name));
-        self.used_keys.extend(discarded_keys.map(compute_any_row_key));
+        let renamed_table = (accesses.altered_table.as_ref())
+            .filter(|_| tokenize(sql).any(|token| token.is_keyword("RENAME")));
+        let names = accesses.discarded_tables.iter().chain(renamed_table);
+        self.used_keys.extend(names.map(|name| compute_any_row_key(compute_table_key(name))));
     }
 
     /// Notes a write that `row_changes` cannot describe.
