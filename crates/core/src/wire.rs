@@ -7,12 +7,14 @@ mod codec;
 mod delta_filter;
 mod reply;
 mod request;
+mod retries;
 mod staged_script;
 
 pub use admin::*;
 pub use codec::*;
 pub use reply::*;
 pub use request::*;
+pub use retries::{MAX_RETRYABLE_WRITE_COUNT, derive_retry_id};
 pub use staged_script::*;
 
 /// The version negotiated by ALPN, and named in the path over HTTPS.

@@ -155,11 +155,6 @@ pub struct OutboxEntry {
     pub source_script: Option<Arc<Script>>,
 }
 
-/// Returns the id of the retry of a write whose refusal is recorded under `id`.
-pub fn derive_retry_id(id: TransactionId) -> TransactionId {
-    TransactionId(Digest::hash_bytes(&[b"retry", &id.0[..]].concat()).0)
-}
-
 /// Returns whether `error` says that another row has a rowid that the write was given.
 pub(crate) fn is_rowid_collision(error: &Error) -> bool {
     error.kind == ErrorKind::Conflict

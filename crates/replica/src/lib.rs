@@ -52,11 +52,12 @@ pub use conflict::{
 pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,
 };
-pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode, derive_retry_id};
+pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode};
 pub use fetch::{
     Fetch, FetchPlanner, MAX_QUERY_PARAMETER_BYTES, MAX_REPLIES_PER_MISS, Miss, ReadAhead,
     ReadPredictor, StartCall, create_prefetch_script, shorten_script, shorten_statement,
 };
+pub use lazypage_core::wire::derive_retry_id;
 pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;

@@ -4,10 +4,13 @@
 //! the write was first queued. So each request for a write carries that date: a retry, a cancellation
 //! and a lookup too.
 
-use lazypage_core::{Lsn, TransactionId, wire::WriteAge};
+use lazypage_core::{
+    Lsn, TransactionId,
+    wire::{MAX_RETRYABLE_WRITE_COUNT, WriteAge, WriteRef},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{OutboxEntry, Platform, ReplicaState};
+use crate::{OutboxEntry, Platform, ReplicaState, ledger::Change};
 
 /// The part of an entry's history that outlasts a retry, a discard and a reset.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +27,9 @@ pub(crate) struct WriteOrigin {
     /// The instance id of the copy of the replica that queued it without a creation LSN.
     #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub instance_id: Option<u64>,
+    /// The replica's snapshot may include a retry by another copy, so reads cannot show one by this copy.
+    #[serde(with = "lazypage_core::version2::added_in_version4")]
+    pub is_retried_elsewhere: bool,
 }
 
 impl OutboxEntry {
@@ -42,6 +48,35 @@ impl OutboxEntry {
 }
 
 impl ReplicaState {
+    /// Returns the writes whose retries a sync must look up. The servers add those of `sent_ids`
+    /// that they refuse. Writes beyond the limit count as retried.
+    pub(crate) fn list_retryable_writes(&mut self, sent_ids: &[TransactionId]) -> Vec<WriteRef> {
+        let entries = &self.ledger.entries;
+        let failed = entries.select_entries(entries.get_index().failed.iter());
+        // A copy has every entry that was stored at the opening, and may already know its refusal.
+        let undecided = self
+            .iterate_undecided_entries()
+            .take_while(|entry| entry.sequence < self.first_new_sequence)
+            .filter(|entry| !sent_ids.contains(&entry.get_id()));
+        let mut references = failed.chain(undecided).map(|entry| entry.reference);
+        let listed = references.by_ref().take(MAX_RETRYABLE_WRITE_COUNT).collect();
+        let unlisted_ids = references.map(|reference| reference.id).collect();
+        self.mark_retried_elsewhere(unlisted_ids);
+        listed
+    }
+
+    /// Sets [`WriteOrigin::is_retried_elsewhere`] of the entries `ids`.
+    pub(crate) fn mark_retried_elsewhere(&mut self, ids: Vec<TransactionId>) {
+        for id in ids {
+            let entry = self.find_entry(id).filter(|entry| entry.get_applied_lsn().is_none());
+            if let Some(entry) = entry.filter(|entry| !entry.origin.is_retried_elsewhere) {
+                let mut entry = entry.clone();
+                entry.origin.is_retried_elsewhere = true;
+                self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+            }
+        }
+    }
+
     /// Returns when `entry` was queued, if it has a script and no creation LSN.
     pub(crate) fn find_queue_time_ms(&self, entry: &OutboxEntry) -> Option<u64> {
         if entry.reference.created_lsn.is_some() {

@@ -140,6 +140,7 @@ impl ReplicaState {
         };
         self.inherit_requirements(&mut replacement, previous, is_kept);
         replacement.origin = previous.derive_retry_origin(new_id);
+        replacement.is_opaque |= replacement.origin.is_retried_elsewhere;
         // The force of an unknown write accepts that it is applied twice, so its age does not count.
         let accepts_duplicate = is_forced && matches!(previous.state, EntryState::Unknown(_));
         replacement.origin.queued_at_ms = (previous.origin.queued_at_ms)

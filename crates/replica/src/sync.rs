@@ -154,6 +154,7 @@ impl ReplicaState {
             only_if_refused: false,
             slot_owner: None,
             is_replayable: false,
+            retryable_writes: Vec::new(),
         };
         let attempt = SyncAttempt {
             lease_id,
@@ -181,6 +182,7 @@ impl ReplicaState {
             Frame::Changes { since, until, pages } if attempt.get_snapshot().is_some() => {
                 self.cache.apply_summary(since, until, pages);
             }
+            Frame::RetriedWrites(ids) => self.mark_retried_elsewhere(ids),
             Frame::RowidSlot(slot) => {
                 attempt
                     .slot_owner

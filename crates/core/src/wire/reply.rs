@@ -71,6 +71,9 @@ pub enum Frame {
     RowidSlot(u32),
     /// The result of the first script of a `Prefetch`, if that is much smaller than its pages.
     Rows(Box<QueryRows>),
+    /// The `SyncRequest::retryable_writes`, and the refused writes of the exchange, of which the
+    /// snapshot may include a retry. It follows `Snapshot`, unless there are none.
+    RetriedWrites(#[serde(with = "crate::decoded_size::counted_list")] Vec<TransactionId>),
 }
 
 /// The result of a read at the snapshot of a reply.

@@ -271,6 +271,9 @@ pub struct SyncRequest {
     /// The request was sent in a first flight, which anyone may repeat. The sync then fails with
     /// `Unavailable` if `lease_id` already holds another snapshot. Only the transport sets it.
     pub is_replayable: bool,
+    /// The writes outside this exchange that another copy of the replica may have retried.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub retryable_writes: Vec<WriteRef>,
 }
 
 /// Asks for pages: `Revalidated`, then any `Rows`, `Pages`, `ScriptFailed` and `Truncated`.

@@ -1,11 +1,18 @@
 //! One exchange of a wake: the outbox, then any reservation, then the sync and its pages.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::OptionFuture;
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
-    wire::{Exchange, Frame, Reserve, SyncRequest, WriteAge, WriteBody, WriteRef},
+    limits::check_limit,
+    wire::{
+        Exchange, Frame, MAX_RETRYABLE_WRITE_COUNT, Reserve, SyncRequest, WriteAge, WriteBody,
+        WriteRef,
+    },
 };
 use lazypage_sequencer::{
     ReservationRequest,
@@ -20,6 +27,7 @@ use super::{
     math_indexes::{claim_math_check, rebuild_math_indexes},
     outbox::{decide_writes, load_write},
     recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
+    retries::find_retried_writes,
     write::{Intent, Writer},
 };
 use crate::{prefetch::send_prefetch, sequencer::Decision};
@@ -87,10 +95,17 @@ pub async fn run_exchange(
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
     let (mut decisions, mut recordings) = (Vec::new(), Recordings::new());
-    let mut has_refusal = false;
+    let retryable_count = sync.as_ref().map_or(0, |sync| sync.retryable_writes.len());
+    check_limit(
+        "the number of retryable_writes",
+        retryable_count as u64,
+        MAX_RETRYABLE_WRITE_COUNT as u64,
+    )?;
+    let mut refused_writes = Vec::new();
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
-        let ids = writes.iter().map(|write| write.reference.id).collect();
+        let references = Vec::from_iter(writes.iter().map(|write| write.reference));
+        let ids = references.iter().map(|reference| reference.id).collect();
         let _arrival_guard = writer.sequencer.register_arrivals(ids);
         if let Some(known) = known_snapshot {
             if known.lsn > shard.get_head(volume_id)?.snapshot.id.lsn {
@@ -153,8 +168,7 @@ pub async fn run_exchange(
         decisions =
             decide_writes(context, &writer, decisions, loaded_writes, Guards::new(guards), ticket)
                 .await;
-        has_refusal = (decisions.iter().flat_map(|(_, decision)| decision))
-            .any(|decision| matches!(decision.outcome, Outcome::Refused(_)));
+        refused_writes = list_refused_writes(references, &decisions);
         if let Some((ticket, ref reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
             if is_needed {
@@ -164,7 +178,7 @@ pub async fn run_exchange(
         }
     }
 
-    let sync = sync.filter(|sync| !sync.only_if_refused || has_refusal);
+    let sync = sync.filter(|sync| !sync.only_if_refused || !refused_writes.is_empty());
     // The rebuild follows the device's writes, so that it makes none of them stale.
     if sync.is_some() && reservation.is_none() && claim_math_check(context, volume_id) {
         Box::pin(rebuild_math_indexes(context, volume_id)).await;
@@ -185,7 +199,8 @@ pub async fn run_exchange(
     send_outcomes(context, decisions, &mut recordings).await?;
     release.await.transpose()?;
     match sync.zip(lease) {
-        Some((sync, lease)) => {
+        Some((mut sync, lease)) => {
+            sync.retryable_writes.extend(refused_writes);
             let (view, slot) = lease.await?;
             if let Some(known) = known_snapshot.filter(|known| Some(*known) != sync.from) {
                 check_ancestor(&view, known).await?;
@@ -194,6 +209,17 @@ pub async fn run_exchange(
         }
         None => Ok(()),
     }
+}
+
+fn list_refused_writes(
+    mut references: Vec<WriteRef>,
+    decisions: &[(TransactionId, Result<Decision>)],
+) -> Vec<WriteRef> {
+    let refused_ids = BTreeSet::from_iter(decisions.iter().filter_map(|(id, decision)| {
+        matches!(decision, Ok(Decision { outcome: Outcome::Refused(_), .. })).then_some(*id)
+    }));
+    references.retain(|reference| refused_ids.contains(&reference.id));
+    references
 }
 
 fn start_release(
@@ -249,6 +275,14 @@ async fn send_sync(
     context.sink.send_frame(&Frame::Snapshot(info)).await?;
     if let Some(slot) = rowid_slot {
         context.sink.send_frame(&Frame::RowidSlot(slot)).await?;
+    }
+    if !sync.retryable_writes.is_empty() {
+        // The lookups follow the lease, so they see every commit of its snapshot.
+        let ids =
+            Box::pin(find_retried_writes(context, info.volume_id, sync.retryable_writes)).await;
+        if !ids.is_empty() {
+            context.sink.send_frame(&Frame::RetriedWrites(ids)).await?;
+        }
     }
     if let Some(SnapshotId { lsn: since, .. }) = sync.from
         // A summary of more commits than the limit has bytes rarely fits, so it is not computed.

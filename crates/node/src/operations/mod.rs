@@ -8,6 +8,7 @@ mod math_indexes;
 mod outbox;
 mod pages;
 mod recording;
+mod retries;
 mod script_write;
 mod staged_script;
 mod write;

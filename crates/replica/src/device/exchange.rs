@@ -216,8 +216,11 @@ impl Device {
         let ticket_number = ticket.as_ref().map(|ticket| ticket.number);
         self.granted_ticket.take_if(|_| ticket.is_some());
         let released_leases = self.state.list_releasable_leases();
-        let (request, sync) =
+        let (mut request, sync) =
             sync_kind.map(|kind| self.start_sync(platform, kind, ticket_number)).unzip();
+        if let Some(request) = &mut request {
+            request.retryable_writes = self.state.list_retryable_writes(&batch.ids);
+        }
         self.read_pattern.has_read_since_sync &=
             request.as_ref().is_none_or(|it| it.only_if_refused);
         let is_recording = !batch.record_indexes.is_empty();
