@@ -54,6 +54,8 @@ pub(crate) struct Shared {
     device: Device,
     /// The snapshot with the live entries applied, so that they are not replayed for every read.
     pub cached_view: Option<View>,
+    /// The replica was reset, and no report has told the application.
+    pub has_unreported_reset: bool,
     /// The replies to the device's calls.
     streams: Vec<(CallId, FrameStream)>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
@@ -106,6 +108,7 @@ impl Engine {
         let shared = Shared {
             device: Device::new(state),
             cached_view: None,
+            has_unreported_reset: false,
             streams: Vec::new(),
             watchers: HashMap::new(),
             is_writing: false,

@@ -131,7 +131,9 @@ impl Replica {
     /// keep the report from the application any more.
     pub(crate) fn mark_report_delivered(&self, report: &SyncReport) {
         let ids: HashSet<_> = report.refused.iter().map(|write| write.transaction_id).collect();
-        self.engine.lock().state.mark_failures_reported(|id| ids.contains(&id));
+        let mut shared = self.engine.lock();
+        shared.state.mark_failures_reported(|id| ids.contains(&id));
+        shared.has_unreported_reset &= !report.was_reset;
     }
 
     /// Returns the SQL and all parameters of the write `id`, if the outbox has them.

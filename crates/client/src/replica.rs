@@ -179,7 +179,8 @@ impl Replica {
         let engine = &self.engine;
         let start = engine.get_statistics();
         let (was_reset, watchers) = engine.update(|shared| {
-            let was_reset = !shared.is_offline && shared.reset_if_due()?;
+            shared.has_unreported_reset |= !shared.is_offline && shared.reset_if_due()?;
+            let was_reset = shared.has_unreported_reset;
             let ids: Vec<_> =
                 shared.state.iterate_undecided_entries().map(OutboxEntry::get_id).collect();
             let watch = |id| (id, shared.watch_write(id));
