@@ -1,6 +1,6 @@
 # K14: an import drops the calling process's POSIX locks
 
-Status: fixed on Linux 5.9 and later. Elsewhere a thread that opens the file during the scan can still lose a lock that it takes just before the `close`. An attempt without that `close` failed.
+Status: fixed
 
 Found by the developers, and reproduced by a model tester of the known limits. Another process committed within the
 caller's BEGIN IMMEDIATE, and its update was lost.
@@ -26,7 +26,11 @@ remaining window also applies to write locks.
 
 **Second fix.** On Linux a POSIX lock belongs to a descriptor table. The file is now opened, read and closed on a thread that has its
 own, from `close_range` with `CLOSE_RANGE_UNSHARE`. An import therefore reads on one thread; the effect on its speed was not measured.
-`known/k14_lock_taken_before_close` takes a lock within the window. `known/k14_without_close_range` shows what remains.
+`known/k14_lock_taken_before_close` takes a lock within the window. `known/k14_without_close_range` does the same without that call.
 
 **Failed attempt.** A copy of `descriptor.rs`, built alone with stubs for the lock calls, kept each descriptor until its file was deleted. With a limit of
 256 descriptors it failed after 251 of 300 files; unchanged, it opened all. A bounded list would only move the window to a later import, and was not tried.
+
+**Third fix.** Without `close_range`, a descriptor stays open until its file is deleted, and the scan and its guard locks are gone.
+No window remains, because nothing is closed. The list is bounded by a refusal instead of a close: at 128 descriptors, an import of a further
+file gets `LimitExceeded`. `close_imported_files` lets a bulk importer declare that it has no connection. The command imports one file per process.

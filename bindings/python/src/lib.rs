@@ -101,6 +101,11 @@ impl Client {
         run_blocking(py, || Ok(self.0.get_admin().import_file(&path, volume, |_| {})?.id.lsn))
     }
 
+    #[staticmethod]
+    fn close_imported_files() {
+        lazypage_client::admin::close_imported_files()
+    }
+
     #[pyo3(signature = (volume, path, *, snapshot=None))]
     fn export_file(
         &self,

@@ -26,6 +26,7 @@ use lazypage_core::{
 };
 use lazypage_replica::Backoff;
 pub use pages::ChangeSummary;
+pub use sqlite_file::close_imported_files;
 pub use transfer::Progress;
 
 /// A repetition receives the same pages again, so only this many attempts restart the timeout.

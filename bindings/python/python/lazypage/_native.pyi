@@ -64,6 +64,9 @@ class Client:
     def delete_volume(self, volume: str) -> None: ...
     def import_file(self, path: _Path, volume: str) -> int:
         """Creates `volume` from a SQLite file."""
+    @staticmethod
+    def close_imported_files() -> None:
+        """Closes the descriptors that imports have kept. No connection may use those files."""
     def export_file(self, volume: str, path: _Path, *, snapshot: int | None = None) -> int:
         """Writes a plain SQLite file, and returns its LSN."""
 

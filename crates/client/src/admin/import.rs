@@ -270,6 +270,11 @@ pub(super) fn convert_source_error(path: &Path, error: SourceError) -> Error {
         SourceError::NotRegularFile | SourceError::NotDatabase(_) => ErrorKind::InvalidArgument,
         SourceError::Corrupt(_) | SourceError::Truncated { .. } => ErrorKind::Corrupt,
         SourceError::Unsupported(_) => ErrorKind::UnsupportedVersion,
+        SourceError::Io(ref source) | SourceError::SideFile { ref source, .. }
+            if source.kind() == std::io::ErrorKind::QuotaExceeded =>
+        {
+            ErrorKind::LimitExceeded
+        }
         _ => ErrorKind::Io,
     };
     Error::new(kind, format!("cannot import {}: {error}", path.display()))

@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use descriptor::SharedFile;
+pub use descriptor::close_imported_files;
 pub(super) use header::{CHANGE_COUNTER_OFFSET, MAGIC, VERSION_VALID_FOR_OFFSET};
 use header::{DatabaseHeader, HEADER_BYTES};
 pub use isolation::IsolatedFile;
@@ -216,8 +217,10 @@ pub fn find_side_file(path: &Path) -> Option<PathBuf> {
     // The log of an open database may be empty for now.
     let is_locked = |suffix, test_lock: fn(&File) -> io::Result<bool>| {
         let path = build_side_file_path(path, suffix);
-        let test_file =
-            move || SharedFile::open(&path).is_ok_and(|it| test_lock(&it).unwrap_or(true));
+        let test_file = move || match SharedFile::open(&path) {
+            Ok(file) => test_lock(&file).unwrap_or(true),
+            Err(error) => error.kind() == io::ErrorKind::QuotaExceeded,
+        };
         isolation::spawn_isolated(test_file).map_or(true, |thread| thread.join().unwrap_or(true))
     };
     // Exclusive locking mode has no `-shm` file, and the database itself may have been unlinked.

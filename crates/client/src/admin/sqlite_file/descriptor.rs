@@ -1,12 +1,27 @@
-//! Closes a descriptor of a database file only when the process has no other one.
+//! Keeps each descriptor of a database file open until that file is deleted.
 //!
 //! Closing any descriptor releases all POSIX locks that the process has on the file, including those
-//! of the application's own SQLite connections. SQLite defers its closes for the same reason.
+//! of the application's own SQLite connections. Another thread can take such a lock at any moment, so
+//! no check makes a close safe. A thread with its own descriptor table needs none of this.
 
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
 use std::path::Path;
+
+use parking_lot::Mutex;
+
+/// The descriptors that are not in use. Each is reused by the next opening of its file.
+static KEPT_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
+
+/// Closes the descriptors that imports have kept. Call it only while this process has no SQLite
+/// connection to an imported file, because that connection would lose its locks.
+///
+/// No descriptor is kept on Windows, or on Linux 5.9 and later. Elsewhere an import fails with
+/// `LimitExceeded` while 128 are kept.
+pub fn close_imported_files() {
+    KEPT_FILES.lock().clear();
+}
 
 /// A database or `-shm` file that is open for reading. Dropping it releases only its own locks.
 pub(super) struct SharedFile(Option<File>);
@@ -14,7 +29,7 @@ pub(super) struct SharedFile(Option<File>);
 impl SharedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         #[cfg(unix)]
-        if let Some(file) = unix::take_deferred_file(path)? {
+        if let Some(file) = unix::take_kept_file(path)? {
             return Ok(Self(Some(file)));
         }
         File::open(path).map(Some).map(Self)
@@ -31,79 +46,46 @@ impl Deref for SharedFile {
 
 #[cfg(unix)]
 mod unix {
-    use std::collections::HashSet;
-    use std::os::fd::{AsRawFd, RawFd};
     use std::os::unix::fs::MetadataExt;
 
-    use parking_lot::Mutex;
-
     use super::super::isolation::HAS_OWN_DESCRIPTOR_TABLE;
-    use super::super::locks::{has_any_lock, try_exclude_writers, unlock_file};
+    use super::super::locks::unlock_file;
     use super::*;
 
-    /// The limit on files that stay open only because they are locked, usually by another process.
-    const MAX_LOCKED_FILE_COUNT: usize = 32;
+    /// Half of the default descriptor limit of macOS and iOS.
+    const MAX_KEPT_FILE_COUNT: usize = 128;
 
-    /// Each is reused by the next opening of its file, so the application's open files bound the count.
-    static DEFERRED_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
-
-    pub(super) fn take_deferred_file(path: &Path) -> io::Result<Option<File>> {
+    /// Fails with `QuotaExceeded` if `path` has no kept descriptor, and no further one can be kept.
+    pub(super) fn take_kept_file(path: &Path) -> io::Result<Option<File>> {
         if HAS_OWN_DESCRIPTOR_TABLE.get() {
             return Ok(None);
         }
-        let (expected, mut files) = (path.metadata()?, DEFERRED_FILES.lock());
+        let (expected, mut files) = (path.metadata()?, KEPT_FILES.lock());
+        files.retain(|file| !file.metadata().is_ok_and(|actual| actual.nlink() == 0));
         let is_same_file = |file: &File| {
-            file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (expected.dev(), expected.ino()))
+            file.metadata().is_ok_and(|actual| {
+                actual.dev() == expected.dev() && actual.ino() == expected.ino()
+            })
         };
-        Ok(files.iter().position(is_same_file).map(|index| files.remove(index)))
+        match files.iter().position(is_same_file) {
+            Some(index) => Ok(Some(files.swap_remove(index))),
+            None if files.len() < MAX_KEPT_FILE_COUNT => Ok(None),
+            None => Err(io::Error::new(
+                io::ErrorKind::QuotaExceeded,
+                format!(
+                    "{MAX_KEPT_FILE_COUNT} files of earlier imports are kept open to protect this \
+                     process's locks; delete them, or call close_imported_files"
+                ),
+            )),
+        }
     }
 
     impl Drop for SharedFile {
         fn drop(&mut self) {
-            if HAS_OWN_DESCRIPTOR_TABLE.get() {
-                return;
+            if !HAS_OWN_DESCRIPTOR_TABLE.get() {
+                let _ = unlock_file(self);
+                KEPT_FILES.lock().extend(self.0.take());
             }
-            let _ = unlock_file(self);
-            let mut files = DEFERRED_FILES.lock();
-            files.splice(..0, self.0.take());
-            let directory = if cfg!(target_vendor = "apple") { "/dev/fd" } else { "/proc/self/fd" };
-            let Ok(entries) = std::fs::read_dir(directory) else { return };
-            let other_ids: HashSet<_> = entries
-                .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-                .filter(|descriptor| files.iter().all(|file| file.as_raw_fd() != *descriptor))
-                .map(read_file_id)
-                .collect();
-            let (used_files, unused_files): (_, Vec<_>) = std::mem::take(&mut *files)
-                .into_iter()
-                .partition(|file| other_ids.contains(&read_file_id(file.as_raw_fd())));
-            *files = used_files;
-            let locked_files =
-                Vec::from_iter(unused_files.into_iter().flat_map(close_unless_locked));
-            files.extend(locked_files.into_iter().take(MAX_LOCKED_FILE_COUNT));
-        }
-    }
-
-    /// Another thread may have opened the file since the listing. Returns the descriptors to keep.
-    fn close_unless_locked(file: File) -> Vec<File> {
-        if has_any_lock(&file).unwrap_or(true) {
-            return vec![file];
-        }
-        // A lock through `file` would outlive its close in a process that was forked meanwhile.
-        let Ok(guard) = File::open(format!("/proc/self/fd/{}", file.as_raw_fd())) else {
-            return Vec::new();
-        };
-        if !try_exclude_writers(&guard).unwrap_or(false) {
-            return vec![file, guard];
-        }
-        drop((file, guard));
-        Vec::new()
-    }
-
-    fn read_file_id(descriptor: RawFd) -> Option<impl Eq + std::hash::Hash> {
-        // SAFETY: `stat` holds only integers, and `fstat` fails for a descriptor that is not open.
-        unsafe {
-            let mut status: libc::stat = std::mem::zeroed();
-            (libc::fstat(descriptor, &mut status) == 0).then_some((status.st_dev, status.st_ino))
         }
     }
 }

@@ -45,17 +45,6 @@ pub(super) fn unlock_file(file: &File) -> io::Result<()> {
     system::unlock_range(file, 0..SHARED_RANGE.end)
 }
 
-#[cfg(unix)]
-pub(super) fn has_any_lock(file: &File) -> io::Result<bool> {
-    system::is_range_locked(file, 0..SHARED_RANGE.end)
-}
-
-/// Returns `false` if a connection has a write lock. Otherwise none gets one until `file` is closed.
-#[cfg(unix)]
-pub(super) fn try_exclude_writers(file: &File) -> io::Result<bool> {
-    system::try_lock_range_shared(file, 0..SHARED_RANGE.end)
-}
-
 /// Whether a live connection has the SHARED lock or a higher one, as each has in WAL mode.
 pub(super) fn has_shared_lock(file: &File) -> io::Result<bool> {
     system::is_range_locked(file, SHARED_RANGE)
