@@ -2,7 +2,9 @@
 // network traffic, so nothing on the screen waits for the network.
 
 import { openReplica } from "../js/index.js";
-import { EditStore, FIELDS, findUnsavedEdit, getEditKey, listRefusedEdits, listUnsavedEdits } from "./edits.js";
+import {
+  EditStore, FIELDS, collectFailedEdits, findUnsavedEdit, getEditKey, listDrafts, listUnsavedEdits, parseEdit, removeDraft, storeDraft,
+} from "./edits.js";
 import { cloneTemplate, getElement, showText, updateList } from "./view.js";
 
 const STATUSES = ["scheduled", "en route", "on site", "done", "cancelled"];
@@ -68,14 +70,20 @@ const edits = new EditStore(replica);
 /** By form control: its job's `id`, the `value` that it was given with its `readToken`, and whether it `isEdited` since. */
 const controlStates = new WeakMap();
 
+function readDraft(control) {
+  const { id, value, readToken } = controlStates.get(control);
+  // A text area reports every line break as LF.
+  return { id, name: control.name, readToken, value: value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value };
+}
+
 async function saveControl(control) {
   const state = controlStates.get(control);
   if (!state.isEdited) return;
   showText("error", null);
-  // A text area reports every line break as LF.
-  const value = state.value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value;
-  const saving = value !== state.value && edits.saveEdit({ id: state.id, name: control.name, value, readToken: state.readToken });
-  Object.assign(state, { value, isEdited: false });
+  const draft = readDraft(control);
+  const saving = draft.value !== state.value && edits.saveEdit(draft);
+  removeDraft(draft);
+  Object.assign(state, { value: draft.value, isEdited: false });
   await saving;
   await renderPage();
 }
@@ -91,51 +99,38 @@ const describeValues = (id, name, mine, theirs) =>
   `Job #${id}: you set the ${name} to “${mine}”, but someone else set it to “${theirs}”.`;
 
 const describeDeletion = (id, name, mine) => `Job #${id} was deleted, so your ${name} “${mine}” was not saved.`;
-const listAssignedRows = ({ rows }) => rows.filter(({ cause, columns }) => cause === "assigned" && columns.length > 0);
 
-function describeConflict(conflict) {
-  const [{ token }, rows] = [conflict, listAssignedRows(conflict)];
-  const describeRow = ({ key: { id }, columns, isDeletedByThem }) =>
-    columns.map(({ name, mine, theirs }) => (isDeletedByThem ? describeDeletion(id, name, mine) : describeValues(id, name, mine, theirs)));
-  return {
-    key: token,
-    text: rows.flatMap(describeRow).join("\n"),
-    mine: rows.some((row) => row.isDeletedByThem) ? null : () => replica.resolveConflict(token, "mine"),
-    theirs: () => replica.resolveConflict(token, "theirs"),
-  };
+function describeRefusal({ transactionId, message, script }) {
+  const values = script.statements.flatMap(({ parameters }) => parameters ?? []).join(", ");
+  return { key: transactionId, text: `An edit (${values}) was not saved: ${message}`, theirs: () => replica.discardWrite(transactionId) };
 }
 
-function describeRefusal({ transactionId, message }) {
-  return { key: transactionId, text: `An edit was not saved: ${message}`, theirs: () => replica.discardWrite(transactionId) };
-}
-
-/** For an edit that was never queued, or whose conflict lists no values, as when their change has been undone since. */
+/** Returns null if both values are equal, and discards the edit. */
 async function describeFailedEdit(edit) {
-  const { id, name, value, transactionId, error, message } = edit;
-  const { rows, readToken } = await replica.query(FIELDS[name].read, [id]);
-  const card = { key: JSON.stringify([transactionId, rows.map(String)]), theirs: () => edits.discardEdit(edit) };
-  if (rows.length === 0) return { ...card, text: describeDeletion(id, name, value) };
+  const { id, name, value, error, message } = edit;
+  const { value: currentValue, readToken } = await edits.readField(edit);
+  // The click on a button first saves what the user has typed since the card was rendered.
+  const getLatestValue = () => (findUnsavedEdit(edit) ?? edit).value;
+  if (currentValue === getLatestValue()) {
+    // Another tab may discard it first.
+    edits.discardEdits(edit).then(renderPage, () => {});
+    return null;
+  }
+  const card = { key: JSON.stringify([id, name, currentValue]), theirs: () => edits.discardEdits(edit) };
+  if (currentValue === null) return { ...card, text: describeDeletion(id, name, value) };
   const text = ["Conflict", "Blocked"].includes(error)
-    ? describeValues(id, name, value, rows[0][0])
-    : `Job #${id}: your ${name} “${value}” was not saved, and it is “${rows[0][0]}”. ${message}`;
-  return { ...card, text, mine: () => edits.saveEdit({ id, name, value, readToken }) };
+    ? describeValues(id, name, value, currentValue)
+    : `Job #${id}: your ${name} “${value}” was not saved, and it is “${currentValue}”. ${message}`;
+  return { ...card, text, mine: () => edits.saveEdit({ id, name, value: getLatestValue(), readToken, isChosen: true }) };
 }
 
 async function listConflictCards(outbox) {
-  const conflicts = (await replica.listConflicts()).filter((conflict) => listAssignedRows(conflict).length > 0);
-  const conflictIds = conflicts.flatMap(({ transactionId, blockedIds }) => [transactionId, ...blockedIds]);
-  const otherWrites = outbox.filter(({ transactionId, state }) => state !== "queued" && !conflictIds.includes(transactionId));
-  const failedEdits = [...listRefusedEdits(otherWrites), ...listUnsavedEdits().filter((edit) => edit.error)];
-  const latestEdits = new Map(failedEdits.map((edit) => [getEditKey(edit), edit]));
-  return [
-    ...conflicts.map(describeConflict),
-    ...(await Promise.all([...latestEdits.values()].map(describeFailedEdit))),
-    ...otherWrites.filter((write) => listRefusedEdits([write]).length === 0).map(describeRefusal),
-  ];
+  const cards = await Promise.all([...collectFailedEdits(outbox).values()].map(describeFailedEdit));
+  const otherWrites = outbox.filter((write) => write.state !== "queued" && !parseEdit(write));
+  return [...cards.filter(Boolean), ...otherWrites.map(describeRefusal)];
 }
 
-function createConflictCard(conflict) {
-  const card = cloneTemplate("conflict");
+function updateConflictCard(card, conflict) {
   card.querySelector("p").textContent = conflict.text;
   const buttons = [...card.querySelectorAll("button")];
   for (const button of buttons) {
@@ -146,15 +141,11 @@ function createConflictCard(conflict) {
       buttons.forEach((each) => (each.disabled = true));
       try {
         await conflict[button.name]();
-      } catch (error) {
-        // `Conflict` means that their value has changed again. The next card shows it.
-        if (error.kind !== "Conflict") throw error;
       } finally {
         await renderPage().finally(() => buttons.forEach((each) => (each.disabled = false)));
       }
     };
   }
-  return card;
 }
 
 // Jobs
@@ -170,7 +161,11 @@ function createJobRow({ key: id }) {
     control.oninput = () => {
       state.isEdited = true;
       fitHeight(control);
+      if (!row.querySelector(".mark").dataset.state) showMark(row, "unsaved");
+      storeDraft(readDraft(control));
     };
+    // While its list is open, a status keeps the read token of the value that the user saw.
+    if (control.options) control.onpointerdown = control.onkeydown = () => void (state.isEdited = true);
     // Typing that ends with the old value fires no `change` event.
     control.onchange = control.onblur = () => saveControl(control);
   }
@@ -184,12 +179,24 @@ function createJobRow({ key: id }) {
 }
 
 function fitHeight(control) {
-  if (control.rows) control.rows = control.value.split("\n").length;
+  if (!control.rows) return;
+  control.style.height = "auto";
+  control.style.height = `${control.scrollHeight + control.offsetHeight - control.clientHeight}px`;
 }
 
-function updateJobRow(row, { fields, mark }) {
+window.onresize = () => getElement("jobs").querySelectorAll("textarea").forEach(fitHeight);
+
+function showMark(row, mark) {
+  const element = row.querySelector(".mark");
+  element.textContent = element.dataset.state = mark;
+}
+
+function updateJobRow(row, { fields, mark }, failedEdits) {
   for (const field of fields) {
-    const { name, value, readToken } = findUnsavedEdit(field) ?? field;
+    // A field in conflict shows the user's own text, which is based on no current value.
+    const failedEdit = failedEdits.get(getEditKey(field));
+    const { name, value } = findUnsavedEdit(field) ?? failedEdit ?? field;
+    const readToken = failedEdit ? null : (findUnsavedEdit(field) ?? field).readToken;
     const control = row.querySelector(`[name=${name}]`);
     const state = controlStates.get(control);
     // The user may type on before the render that follows a save.
@@ -200,21 +207,17 @@ function updateJobRow(row, { fields, mark }) {
     fitHeight(control);
     Object.assign(state, { readToken, value });
   }
-  const markElement = row.querySelector(".mark");
-  markElement.textContent = markElement.dataset.state = mark;
+  showMark(row, mark);
 }
 
 /** `unsavedEdits` are from before `outbox` was listed, so an edit that is being queued is in one of them. */
 async function readJob(id, unsavedEdits, outbox) {
-  const readField = async ([name, { read }]) => {
-    const { rows, readToken } = await replica.query(read, [id]);
-    return { id, name, value: String(rows[0]?.[0] ?? ""), readToken };
-  };
   const writes = outbox.filter((write) => write.changedRows.some(({ table, key }) => table === "job" && key.id === id));
   const ownEdits = unsavedEdits.filter((edit) => edit.id === id);
   const hasConflict = writes.some((write) => write.state !== "queued") || ownEdits.some((edit) => edit.error);
-  const mark = hasConflict ? "conflict" : ownEdits.length > 0 ? "saving" : writes.length > 0 ? "queued" : "";
-  return { key: id, fields: await Promise.all(Object.entries(FIELDS).map(readField)), mark };
+  const fields = await Promise.all(Object.keys(FIELDS).map((name) => edits.readField({ id, name })));
+  const marks = { conflict: hasConflict, saving: ownEdits.length > 0, queued: writes.length > 0, unsaved: listDrafts().some((draft) => draft.id === id) };
+  return { key: id, fields, mark: Object.keys(marks).find((mark) => marks[mark]) ?? "" };
 }
 
 // The page
@@ -223,6 +226,7 @@ let renderCount = 0;
 
 async function renderPage() {
   const renderIndex = ++renderCount;
+  edits.watchOtherTabs(renderPage);
   const unsavedEdits = listUnsavedEdits();
   const outbox = await replica.listOutbox();
   /** Shows the result of `read`, unless a later render has begun. A sync that brings missing pages renders again. */
@@ -235,15 +239,20 @@ async function renderPage() {
       if (renderIndex === renderCount) showMissing();
     }
   };
-  const readJobs = async () => Promise.all((await replica.query(LIST_JOBS, [getTechnicianId()])).rows.map(([id]) => readJob(id, unsavedEdits, outbox)));
-  const showJobs = (jobs, placeholder = "This technician has no jobs.") => {
+  const readJobs = async () => {
+    const { rows } = await replica.query(LIST_JOBS, [getTechnicianId()]);
+    // An edit that these reads lack because it was refused is in a listing that follows them.
+    return [await Promise.all(rows.map(([id]) => readJob(id, unsavedEdits, outbox))), await replica.listOutbox()];
+  };
+  const showJobs = ([jobs, laterOutbox], placeholder = "This technician has no jobs.") => {
     for (const row of getElement("jobs").children) if (!jobs.some(({ key }) => String(key) === row.dataset.key)) saveControls(row);
-    updateList(getElement("jobs"), jobs, createJobRow, updateJobRow);
+    const failedEdits = collectFailedEdits(laterOutbox);
+    updateList(getElement("jobs"), jobs, createJobRow, (row, job) => updateJobRow(row, job, failedEdits));
     showText("placeholder", jobs.length === 0 ? placeholder : null);
   };
   await Promise.all([
-    renderPart(readJobs, showJobs, () => showJobs([], "These jobs are not on this device yet.")),
-    renderPart(() => listConflictCards(outbox), (cards) => updateList(getElement("conflicts"), cards, createConflictCard), () => {}),
+    renderPart(readJobs, showJobs, () => showJobs([[], []], "These jobs are not on this device yet.")),
+    renderPart(() => listConflictCards(outbox), (cards) => updateList(getElement("conflicts"), cards, () => cloneTemplate("conflict"), updateConflictCard), () => {}),
   ]);
 }
 
@@ -285,6 +294,7 @@ async function applyPreferences() {
 
 getElement("technician").onchange = ({ target }) => {
   if (target.reportValidity()) localStorage.technician = target.valueAsNumber;
+  else target.value = getTechnicianId();
   applyPreferences();
 };
 getElement("offline").onchange = ({ target }) => {

@@ -1,5 +1,7 @@
-// Saves edits of one field of a job. An edit is in `localStorage` until the replica has queued it, so
-// that neither a conflict nor a reload loses the user's text.
+// Saves edits of one field of a job.
+//
+// Typed text is always stored: as a draft in `localStorage` from the first key, then as an unsaved edit
+// there, and then in the replica's outbox. It is dropped only when it commits or the user discards it.
 
 /** Each field has its own read token, so that a change of the other one is no conflict. */
 export const FIELDS = {
@@ -7,64 +9,126 @@ export const FIELDS = {
   status: { read: "SELECT status FROM job WHERE id = ?", write: "UPDATE job SET status = ? WHERE id = ?" },
 };
 
-export const getEditKey = ({ id, name }) => `edit:${id}:${name}`;
-/** An edit has `id`, `name`, `value`, `readToken` and `transactionId`. One that has failed also has `error` and `message`. */
-export const findUnsavedEdit = (field) => JSON.parse(localStorage.getItem(getEditKey(field)));
-export const listUnsavedEdits = () =>
-  Object.entries(localStorage).filter(([key]) => key.startsWith("edit:")).sort().map(([, text]) => JSON.parse(text));
+/** A tab holds the lock with this name until it closes or crashes. */
+const TAB_ID = `board-tab:${crypto.randomUUID()}`;
+await new Promise((resolve) => navigator.locks.request(TAB_ID, () => new Promise(() => resolve())));
 
-/** Returns the edits of the writes in `outbox` that will not be applied, oldest first. */
-export function listRefusedEdits(outbox) {
-  return outbox.flatMap(({ script, transactionId, error, message }) => {
-    // A resolution may have quoted the names.
-    const name = script?.statements[0].sql.match(/^UPDATE "?job"? SET "?(note|status)"? = \? WHERE/)?.[1];
-    if (!error || !name) return [];
-    const [value, id] = script.statements[0].parameters;
-    return [{ id, name, value, transactionId, error, message }];
-  });
+export const getEditKey = ({ id, name }) => `edit:${id}:${name}`;
+const getDraftKey = ({ id, name, tabId = TAB_ID }) => `draft:${tabId}:${id}:${name}`;
+const listRecords = (prefix) =>
+  Object.entries(localStorage).filter(([key]) => key.startsWith(prefix)).sort().map(([, text]) => JSON.parse(text));
+
+/** A draft has `id`, `name`, `value`, `readToken` and `tabId`. */
+export const storeDraft = (draft) => localStorage.setItem(getDraftKey(draft), JSON.stringify({ ...draft, tabId: TAB_ID }));
+export const removeDraft = (draft) => localStorage.removeItem(getDraftKey(draft));
+export const listDrafts = () => listRecords("draft:");
+
+/** An edit also has a `transactionId`. One that has failed has `error` and `message`. */
+export const findUnsavedEdit = (field) => JSON.parse(localStorage.getItem(getEditKey(field)));
+export const listUnsavedEdits = () => listRecords("edit:");
+
+/** Returns the edit that `write` of the outbox makes, or null if this page has not queued it. */
+export function parseEdit({ script, transactionId, state, error, message }) {
+  const name = Object.keys(FIELDS).find((key) => FIELDS[key].write === script?.statements[0].sql);
+  if (!name) return null;
+  const [value, id] = script.statements[0].parameters;
+  return { id, name, value, transactionId, state, error, message };
+}
+
+/** Returns the latest edit of each field that has a failed one, by its key. */
+export function collectFailedEdits(outbox) {
+  const failedEdits = new Map();
+  for (const edit of outbox.map(parseEdit).filter(Boolean)) {
+    const error = edit.error ?? failedEdits.get(getEditKey(edit))?.error;
+    if (error) failedEdits.set(getEditKey(edit), { ...edit, error });
+  }
+  for (const edit of listUnsavedEdits()) {
+    if (edit.error || !edit.readToken) failedEdits.set(getEditKey(edit), { error: "Conflict", ...edit });
+  }
+  return failedEdits;
 }
 
 export class EditStore {
   #lastSave = Promise.resolve();
+  #watchedTabIds = new Set([TAB_ID]);
 
   constructor(replica) {
     this.replica = replica;
   }
 
-  /** Replaces the field's earlier edits that have failed. With the same `transactionId`, an edit is applied once. */
-  saveEdit({ id, name, value, readToken, transactionId = crypto.randomUUID() }) {
-    const edit = { id, name, value, readToken, transactionId };
+  /** Returns the field's `value` and `readToken`. The value is null if its job is deleted. */
+  async readField({ id, name }) {
+    const { rows, readToken } = await this.replica.query(FIELDS[name].read, [id]);
+    return { id, name, value: rows.length > 0 ? String(rows[0][0] ?? "") : null, readToken };
+  }
+
+  /**
+   * Queues an edit. With the same `transactionId`, it is applied once. An edit of a field in conflict
+   * ends that conflict only if it `isChosen` over the other value, or if it contains that value.
+   */
+  saveEdit({ id, name, value, readToken, isChosen = false, transactionId = crypto.randomUUID() }) {
+    const edit = { id, name, value, readToken, isChosen, transactionId, tabId: TAB_ID };
     localStorage.setItem(getEditKey(edit), JSON.stringify(edit));
-    const queueEdit = () => this.#queueEdit(edit);
-    return (this.#lastSave = this.#lastSave.then(queueEdit, queueEdit));
+    return this.#runInOrder(() => this.#queueEdit(edit));
   }
 
-  /** Saves the edits that a closed page has left. */
-  saveInterruptedEdits() {
-    return Promise.all(listUnsavedEdits().filter((edit) => !edit.error).map((edit) => this.saveEdit(edit)));
+  /** Saves the drafts and edits of each other tab when that tab has ended, and then calls `onSave`. */
+  watchOtherTabs(onSave) {
+    // The page of release 0.3.0 stored no `tabId`.
+    const getTabId = (edit) => edit.tabId ?? "board-tab:unknown";
+    const listPendingEdits = () => [...listUnsavedEdits().filter((edit) => !edit.error), ...listDrafts()];
+    for (const tabId of listPendingEdits().map(getTabId)) {
+      if (this.#watchedTabIds.has(tabId)) continue;
+      this.#watchedTabIds.add(tabId);
+      navigator.locks.request(tabId, async () => {
+        this.#watchedTabIds.delete(tabId);
+        await Promise.all(listPendingEdits().filter((edit) => getTabId(edit) === tabId).map((edit) => {
+          const saving = this.saveEdit(edit);
+          if (!edit.transactionId) removeDraft(edit);
+          return saving;
+        }));
+        onSave();
+      });
+    }
   }
 
-  /** Discards the failed `edit`, and the earlier ones of its field. */
-  async discardEdit(edit) {
-    await this.#discardRefusedEdits(edit);
-    replaceUnsavedEdit(edit, null);
+  /** Discards the failed edits of `field`. */
+  discardEdits(field) {
+    const edit = findUnsavedEdit(field);
+    return this.#runInOrder(async () => {
+      for (const { transactionId } of await this.#listRefusedEdits(field)) await this.replica.discardWrite(transactionId);
+      if (edit) replaceUnsavedEdit(edit, null);
+    });
+  }
+
+  #runInOrder(operation) {
+    return (this.#lastSave = this.#lastSave.then(operation, operation));
   }
 
   async #queueEdit(edit) {
-    const { id, name, value, readToken, transactionId } = edit;
+    const { id, name, value, transactionId } = edit;
     try {
-      await this.#discardRefusedEdits(edit);
-      await this.replica.queue(FIELDS[name].write, [value, id], { basedOn: readToken, transactionId });
+      const refusedEdits = await this.#listRefusedEdits(edit);
+      const isInConflict = !edit.isChosen && (refusedEdits.length > 0 || !edit.readToken);
+      const basedOn = isInConflict ? await this.#getTokenOfMerge(edit) : edit.readToken;
+      for (const refusedEdit of refusedEdits) await this.replica.discardWrite(refusedEdit.transactionId);
+      await this.replica.queue(FIELDS[name].write, [value, id], { basedOn, transactionId });
       replaceUnsavedEdit(edit, null);
     } catch ({ kind, message }) {
       replaceUnsavedEdit(edit, { ...edit, error: kind ?? "Internal", message });
     }
   }
 
-  async #discardRefusedEdits(field) {
-    for (const edit of listRefusedEdits(await this.replica.listOutbox())) {
-      if (getEditKey(edit) === getEditKey(field)) await this.replica.discardWrite(edit.transactionId);
-    }
+  /** Returns the token of the current value. Fails with `Conflict` unless `edit` contains that value. */
+  async #getTokenOfMerge(edit) {
+    const { value, readToken } = await this.readField(edit);
+    if (edit.value === value || (value && edit.value.includes(value))) return readToken;
+    throw Object.assign(new Error("the edit does not contain the current value"), { kind: "Conflict" });
+  }
+
+  async #listRefusedEdits(field) {
+    const edits = (await this.replica.listOutbox()).map(parseEdit);
+    return edits.filter((edit) => edit && edit.state !== "queued" && getEditKey(edit) === getEditKey(field));
   }
 }
 

@@ -66,7 +66,7 @@ export interface QueryResult extends Rows, Statistics {
 export interface QueueOptions {
   /** By default `checked` for a write that is queued or has a `submit` token, and otherwise `strict`. */
   mode?: WriteMode;
-  /** The write gets `Conflict` if the results behind these tokens have changed. */
+  /** The write gets `Conflict` if the results behind these tokens have changed. An explicit `undefined` is refused. */
   basedOn?: string | readonly string[];
   /** A UUID. A repetition returns the first outcome. */
   transactionId?: string;

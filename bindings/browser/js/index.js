@@ -168,6 +168,9 @@ class Replica extends EventTarget {
     // The id makes it safe to send the call again, to the next owner.
     const { mode, basedOn = [], retry = false, background = false, transactionId = crypto.randomUUID() } = options;
     checkString("transactionId", transactionId);
+    if ("basedOn" in options && options.basedOn === undefined) {
+      throw new LazypageError({ error: "InvalidArgument", message: "basedOn is undefined; pass a read token, or [] for none" });
+    }
     const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, background, transactionId };
     try {
       return await this.#call({ ...call, isQueued: kind === "queue" }, kind);

@@ -62,7 +62,7 @@ test("a newer edit of a field replaces its conflict", OPTIONS, async (context) =
   board.dispatch("note = 'theirs'", 7);
   await board.setOffline(false);
   await board.waitForText("#conflicts", NOTE_CONFLICT);
-  await board.waitForValue("note", 7, "theirs");
+  await board.waitForValue("note", 7, "mine");
   await saveNote(board, "theirs + mine");
   await waitForCommit(board, "note", "theirs + mine");
   await board.waitForMark(7, "");
@@ -160,8 +160,140 @@ test("an edit that is not queued yet has a mark, and the next one does not confl
   await board.waitForValue("status", 7, "on site");
   await board.waitForMark(7, "saving");
   await board.page.evaluate(() => globalThis.releaseWrites());
-  await board.waitForMark(7, "");
+  await board.waitForMark(7, "unsaved");
   assert.deepEqual(board.readCommitted("note", 7), ["one"]);
   await board.page.keyboard.press("Enter");
   await waitForCommit(board, "note", "one two");
+});
+
+/** Saves "mine" offline, and reconnects after another device has committed "theirs". */
+async function createNoteConflict(board) {
+  await board.setOffline(true);
+  await saveNote(board, "mine");
+  await board.waitForMark(7, "queued");
+  board.dispatch("note = 'theirs'", 7);
+  await board.setOffline(false);
+  await board.waitForText("#conflicts", NOTE_CONFLICT);
+}
+
+const waitForCardCount = (board, count) => waitUntil(async () => (await board.page.locator("#conflicts li").count()) === count);
+
+for (const keys of [["!"], ["!", "Enter"]]) {
+  test(`a note in conflict stays until its user chooses, after the keys ${keys}`, OPTIONS, async (context) => {
+    const board = await Board.open(context, `board-typed-conflict-${keys.length}`);
+    await createNoteConflict(board);
+    for (const key of ["End", ...keys]) await board.findControl("note", 7).press(key);
+    if (keys.includes("Enter")) await board.waitForText("#conflicts", "“mine!”");
+    assert.deepEqual(board.readCommitted("note", 7), ["theirs"]);
+    await board.page.getByText("Keep mine").click({ delay: 300 });
+    await waitForCommit(board, "note", "mine!");
+    await waitForCardCount(board, 0);
+  });
+}
+
+for (const isUndone of [false, true]) {
+  test(`a second conflict has the latest text, and ${isUndone ? "both buttons after an undo" : "ends with a merge"}`, OPTIONS, async (context) => {
+    const board = await Board.open(context, `board-second-conflict-${isUndone}`);
+    await createNoteConflict(board);
+    await board.setOffline(true);
+    await board.page.getByText("Keep mine").click();
+    await board.waitForMark(7, "queued");
+    await saveNote(board, "mine, extended");
+    await board.waitForText("#summary", "Queued edits: 2");
+    board.dispatch("note = 'again'", 7);
+    await board.setOffline(false);
+    await board.waitForText("#conflicts", "“mine, extended”, but someone else set it to “again”");
+    await board.waitForText("#summary", "Queued edits: 0");
+    if (isUndone) {
+      board.dispatch("note = 'theirs'", 7);
+      await board.waitForText("#conflicts", "“mine, extended”, but someone else set it to “theirs”");
+      await board.page.getByText("Keep mine").click();
+    } else {
+      await saveNote(board, "again; mine, extended");
+    }
+    await waitForCommit(board, "note", isUndone ? "mine, extended" : "again; mine, extended");
+    await waitForCardCount(board, 0);
+  });
+}
+
+test("another tab sends the note of a closed one", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-closed-tab");
+  const other = Object.assign(new Board(), { page: await board.browser.context.newPage() });
+  await other.page.addInitScript(holdWrites);
+  await other.page.goto(board.browser.origin);
+  await other.findControl("note", 7).fill("from the closed tab");
+  await other.page.close({ runBeforeUnload: true });
+  await waitForCommit(board, "note", "from the closed tab");
+  board.dispatch("note = 'later'", 7);
+  await board.waitForValue("note", 7, "later");
+});
+
+test("a draft is marked, and returns after a crash of its tab", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-crash");
+  await board.findControl("note", 7).fill("half a sentence");
+  await board.waitForMark(7, "unsaved");
+  const session = await board.browser.context.newCDPSession(board.page);
+  const crash = board.page.waitForEvent("crash");
+  session.send("Page.crash").catch(() => {});
+  await crash;
+  board.page = await board.browser.context.newPage();
+  await board.page.goto(board.browser.origin);
+  await board.waitForValue("note", 7, "half a sentence");
+  await waitForCommit(board, "note", "half a sentence");
+});
+
+test("a note stays in its field while localStorage is full", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-full");
+  await board.page.evaluate(() => {
+    for (let length = 1 << 23; length > 0; length >>= 1) {
+      try {
+        localStorage.padding = (localStorage.padding ?? "") + "x".repeat(length);
+      } catch (error) {
+        if (error.name !== "QuotaExceededError") throw error;
+      }
+    }
+  });
+  await saveNote(board, "mine");
+  await board.waitForText("#error", "quota");
+  board.dispatch("status = 'on site'", 7);
+  await board.waitForValue("status", 7, "on site");
+  await board.page.evaluate(() => localStorage.removeItem("padding"));
+  await board.page.keyboard.press("Enter");
+  await waitForCommit(board, "note", "mine");
+});
+
+test("equal values need no choice, and each field has its own card", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-fields");
+  board.dispatch("note = 'first'", 7);
+  await board.waitForValue("note", 7, "first");
+  await board.setOffline(true);
+  for (const id of [7, 2507]) await board.queueStatus(id, "done");
+  await saveNote(board, "mine");
+  await board.waitForText("#summary", "Queued edits: 3");
+  board.dispatch("status = 'cancelled', note = NULL", 7);
+  board.dispatch("status = 'done'", 2507);
+  await board.setOffline(false);
+  await board.waitForText("#conflicts", "“mine”, but someone else set it to “”.");
+  await board.waitForMark(2507, "");
+  await waitForCardCount(board, 2);
+});
+
+test("a status that changes while its list is open gives a conflict", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-open-list");
+  await board.findControl("status", 7).click();
+  board.dispatch("status = 'cancelled'", 7, 2507);
+  await board.waitForValue("status", 2507, "cancelled");
+  await board.findControl("status", 7).selectOption("done");
+  await board.waitForText("#conflicts", "“done”, but someone else set it to “cancelled”");
+});
+
+test("a long note wraps on a phone", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-wrap");
+  const text = "replace the valve ".repeat(8);
+  board.dispatch(`note = '${text}'`, 7);
+  await board.waitForValue("note", 7, text);
+  await board.page.setViewportSize({ width: 390, height: 800 });
+  const isWhollyVisible = (note) => note.scrollWidth <= note.clientWidth && note.scrollHeight <= note.clientHeight;
+  await waitUntil(() => board.findControl("note", 7).evaluate(isWhollyVisible));
+  await board.saveScreenshot("board-long-note");
 });
