@@ -302,7 +302,6 @@ getElement("offline").onchange = ({ target }) => {
   applyPreferences();
 };
 window.onstorage = applyPreferences;
-edits.saveInterruptedEdits().then(renderPage);
 applyPreferences();
 replica.addEventListener("change", ({ detail }) => renderStatus(detail));
 renderStatus(await replica.getStatus());

@@ -94,6 +94,7 @@ test("values round-trip exactly, and mistakes are refused", async (context) => {
     await assert.rejects(tab.readRows("SELECT ?", value), { kind: "InvalidArgument" });
   }
   await assert.rejects(tab.call("execute", "DELETE FROM item", [], { basedon: "x" }), { kind: "InvalidArgument" });
+  await assert.rejects(tab.call("execute", "DELETE FROM item", [], { basedOn: undefined }), { kind: "InvalidArgument" });
   await assert.rejects(tab.readRows("DELETE FROM item"), { kind: "PermissionDenied" });
   await assert.rejects(tab.readRows("SELEKT"), { kind: "SqlError" });
 });

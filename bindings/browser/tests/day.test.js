@@ -22,7 +22,7 @@ test("a technician's offline day has exactly one conflict", async (context) => {
   const createParameter = (value) => (value === "$id" ? lastId : value?.random_bytes ? new Uint8Array(randomBytes(value.random_bytes)) : value);
   for (const [index, { sql, parameters, pin, row, based_on: query }] of day.edits.entries()) {
     if (index === 15) tablet = await browser.restart().then(() => browser.openTab("day", { offline: true }));
-    const basedOn = query && (await tablet.call("query", query)).readToken;
+    const basedOn = query ? (await tablet.call("query", query)).readToken : [];
     const { status, rows } = await tablet.call("execute", sql, parameters.map(createParameter), { basedOn });
     assert.equal(status, "queued");
     lastId = rows[0]?.[0] ?? lastId;
