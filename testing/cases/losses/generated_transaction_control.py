@@ -1,12 +1,14 @@
 """Input: random transaction control and inserts, divided at random into calls of `Replica.execute`.
 The application stops at the first error, as an ORM does.
 Expected: the volume has the rows that plain SQLite has committed after the calls that succeeded.
-A call whose transactions are all complete succeeds. COMMIT and ROLLBACK cannot end `begin_write`.
+A call whose transactions are all complete succeeds, unless a ROLLBACK ends a SAVEPOINT that follows
+other statements. COMMIT and ROLLBACK cannot end `begin_write`.
 """
 
 import random
 import sqlite3
 
+import lazypage
 from support import MODES, Cluster, capture_error, check_result, exit_with_status
 
 SETUP_SQL = "CREATE TABLE item(value)"
@@ -49,7 +51,8 @@ for mode in MODES:
             model.backup(candidate)
             for statement in statements:
                 candidate.execute(statement)
-            if bool(error) != candidate.in_transaction:
+            is_ambiguous = error and 'SAVEPOINT "A"' in statements[1:]
+            if bool(error) != candidate.in_transaction and not is_ambiguous:
                 faults.append((statements, error))
             if error or candidate.in_transaction:
                 refusal_count += 1
@@ -61,7 +64,9 @@ for mode in MODES:
     check_result(f"{mode} refuses exactly the incomplete calls", not faults, faults[:2])
     rows = cluster.read_committed_rows(volume, QUERY)
     check_result(
-        f"{mode} commits SQLite's rows", rows == model.execute(QUERY).fetchall(), len(rows)
+        f"{mode} commits SQLite's rows",
+        rows == model.execute(QUERY).fetchall(),
+        set(rows) ^ set(model.execute(QUERY)),
     )
 
 for sql in ["COMMIT", "end;", "; ROLLBACK", "BEGIN;", "SAVEPOINT a;", "RELEASE a", "ROLLBACK TO a"]:
@@ -71,8 +76,8 @@ for sql in ["COMMIT", "end;", "; ROLLBACK", "BEGIN;", "SAVEPOINT a;", "RELEASE a
 
 for sql in ["COMMIT", "ROLLBACK"]:
     transaction = replica.begin_write()
-    transaction.execute("DELETE FROM item")
-    _, error = capture_error(transaction.execute, sql)
+    transaction.execute(lazypage.Statement("DELETE FROM item"))
+    _, error = capture_error(transaction.execute, lazypage.Statement(sql))
     check_result(f"begin_write refuses {sql}", error, error)
     transaction.rollback()
 exit_with_status()

@@ -17,6 +17,8 @@ pub struct TransactionBoundaries {
     savepoints: Vec<String>,
     /// Whether a write follows the last COMMIT or ROLLBACK.
     has_write: bool,
+    /// The value of `has_write` when the outermost savepoint began.
+    has_write_before_savepoint: bool,
 }
 
 fn is_transaction_control(sql: &str) -> bool {
@@ -55,7 +57,10 @@ impl TransactionBoundaries {
                 self.is_in_trigger = false
             }
             Ok(StatementKind::Commit | StatementKind::Rollback) => *self = Self::default(),
-            Ok(StatementKind::Savepoint(name)) => self.savepoints.push(name),
+            Ok(StatementKind::Savepoint(name)) => {
+                self.has_write_before_savepoint |= self.has_write && self.savepoints.is_empty();
+                self.savepoints.push(name)
+            }
             Ok(StatementKind::Release(name)) => {
                 self.savepoints.truncate(find_savepoint(name).unwrap_or(usize::MAX));
             }
@@ -71,13 +76,21 @@ impl TransactionBoundaries {
     }
 
     /// Like [`Self::push_statement`], for statements that form one commit. Fails for a COMMIT or
-    /// ROLLBACK that has neither a transaction nor a write to end.
+    /// ROLLBACK that has neither a transaction nor a write to end, and for an ambiguous ROLLBACK.
     pub fn push_script_statement(&mut self, sql: &str) -> Result<()> {
         if self.is_unmatched_end(sql) && !self.has_write {
             bail!(
                 SqlError,
                 "cannot COMMIT or ROLLBACK: no transaction is active; each call is one \
                  transaction, so pass all its statements together"
+            );
+        }
+        // SQLite would have committed that write, but here it is part of the script's transaction.
+        if self.has_write_before_savepoint && !self.has_begin && find_verb(sql) == Verb::Rollback {
+            bail!(
+                SqlError,
+                "ROLLBACK is ambiguous, because a write precedes its SAVEPOINT; use BEGIN, or \
+                 ROLLBACK TO"
             );
         }
         self.push_statement(sql);
