@@ -1,6 +1,6 @@
 # K20: a death just before another node's restart halts shards
 
-Status: partly fixed. A crash within 6 s of a death has no fix. For stored pages after restarts in a storage outage, an attempt failed
+Status: partly fixed. A crash within 6 s of a death still halts. For stored pages after restarts in a storage outage, an attempt failed
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (a) One follower died,
 and 2 s later the other got SIGTERM. (b) The nodes were restarted in turn during a storage outage.
@@ -42,3 +42,8 @@ voter refuses connections. So in release 0.3.0, (a) remained for a machine that 
 demotes it. The limit is 8 s (`halts/graceful_restart_beside_silent_node_halts`). `cluster recover` accepts several lost nodes
 (`halts/recover_refuses_two_lost_nodes`). Its safety rule is unchanged: intact logs of at least half of each voter set must answer, and
 these intersect every quorum.
+
+**Not built: a restart after a process crash.** The argument for (a) assumes that only the disk survives. A record of the synced log
+position on tmpfs would survive a process crash too, and show that the log is current. That record alone is not enough. A snapshot of a
+virtual machine rolls back tmpfs with the disk, and another machine may have used the node's id since. So a running peer must also
+confirm that the log's incarnation is the last one, and each start must draw a new one.

@@ -12,7 +12,7 @@ turn, and replace store disks during that partition. With `--zones`, others kill
 | --- | --- |
 | Skips a mutation that the history does not permit | A short run would then prove less, silently |
 | Uses a recorded history | Megabytes that nobody can review |
-| **Uses a fixed history of 17 events, built with plain SQLite** | Chosen. All 38 mutations and all oracles are unchanged |
+| **Uses a fixed history of 18 events, built with plain SQLite** | Chosen. All 38 mutations and all oracles are unchanged |
 
 A fixed history cannot show that the devices still record what the oracles read. So a run must also reach each of nine checks at
 least once, and a run of 120 s two rare ones too. In the run below, the lowest of the nine counts was 234.
