@@ -35,7 +35,7 @@ pub use row_change::{
     AssignedRowid, BoxedChangeDetails, ChangeDetails, ChangeSource, RowChange, RowChangeKind,
     StatementOrigin, StatementRecord, abbreviate_bytes,
 };
-pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory, SavedAssignments};
+pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
     ROWID_SLOT_COUNT, RowidAllocator, RowidReservation, RowidSequence, RowidSource,
     convert_to_placeholder, is_placeholder,

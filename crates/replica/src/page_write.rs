@@ -42,8 +42,8 @@ pub struct PageWrite {
     splices: Vec<Splice>,
     /// The pages as they are sent, unless they are staged.
     inline_pages: Option<Vec<(PageIndex, PageContent)>>,
-    /// The rowids that the write inserted and deleted. They are unknown unless the caller sets them.
-    pub rowid_changes: RowidChanges,
+    /// Releases up to 0.3.0 stored this. It names tables by hashes, so it gives no key list.
+    rowid_changes: RowidChanges,
     /// The `user_version` that the application was written for, if the caller sets it.
     pub user_version: Option<i32>,
     /// The keys that the write changed. They are unknown unless the caller sets them.
@@ -268,7 +268,6 @@ impl PageWrite {
             pages: self.inline_pages.clone().unwrap_or_default(),
             chunk_count: self.get_chunk_count(),
             content: self.inline_pages.is_none().then_some(self.content_digest),
-            rowid_changes: self.rowid_changes.clone(),
             keys: self.keys.clone(),
             token_bases: self.token_bases.clone(),
             user_version: self.user_version,

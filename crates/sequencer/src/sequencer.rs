@@ -17,7 +17,7 @@ use std::{
 
 use lazypage_core::{
     Error, Lsn, Outcome, OutcomeRecord, Result, SnapshotId, TransactionId, error,
-    script::{KeyList, ReusedRowids, RowidHistory, StoredKeyList},
+    script::{KeyList, StoredKeyList},
 };
 
 use crate::{
@@ -43,7 +43,6 @@ struct Turn {
 pub struct Sequencer<J, W> {
     head: Head,
     /// Covers the commits up to `head`.
-    rowid_history: RowidHistory,
     keys: PendingKeys,
     /// The applied outcome count, or why the sequencer has failed.
     applied_count: Result<u64>,
@@ -58,11 +57,10 @@ pub struct Sequencer<J, W> {
 }
 
 impl<J, W: Waiter> Sequencer<J, W> {
-    /// Starts from the applied `head`, and the rowid history at that head.
-    pub fn new(head: Head, rowid_history: RowidHistory, keys: PendingKeys) -> Self {
+    /// Starts from the applied `head`, and the key catalog at that head.
+    pub fn new(head: Head, keys: PendingKeys) -> Self {
         Self {
             head,
-            rowid_history,
             keys,
             applied_count: Ok(head.outcome_count),
             snapshots: VecDeque::from([head.snapshot.id]),
@@ -77,13 +75,6 @@ impl<J, W: Waiter> Sequencer<J, W> {
     /// Returns the head after all decided writes, pending ones included.
     pub fn get_head(&self) -> Head {
         self.head
-    }
-
-    /// Returns the rowids that the commits after `base_lsn`, pending ones included, may have reused.
-    pub fn find_reused_rowids(&self, base_lsn: Lsn) -> ReusedRowids {
-        let mut reused_rowids = self.rowid_history.find_reused_since(base_lsn);
-        reused_rowids.head_lsn = Some(self.get_head().snapshot.id.lsn);
-        reused_rowids
     }
 
     /// Returns the catalog at the head, and the key lists of the pending commits.
@@ -167,13 +158,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.get_applied_count()?;
         let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
         let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
-        let mut changes = None;
         let (mut key_list, mut catalog_changes) = (None, Vec::new());
         let outcome = match effect {
-            Effect::Commit { page_count, content, rowid_changes, mut keys, rows } => {
+            Effect::Commit { page_count, content, mut keys, rows } => {
                 catalog_changes = self.keys.assign_ids(&mut keys);
                 key_list = Some(keys);
-                changes = Some(rowid_changes);
                 snapshot.id = base.derive_next(transaction_id, page_count, content);
                 snapshot.page_count = page_count;
                 Outcome::Committed { snapshot: snapshot.id, rows }
@@ -198,7 +187,6 @@ impl<J, W: Waiter> Sequencer<J, W> {
                 head,
                 transaction_id,
                 disposition,
-                rowid_changes: changes,
                 keys: key_list,
                 catalog_changes,
             },
@@ -207,8 +195,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
 
     /// Advances the head, because the shard has enqueued the entry that was just built.
     pub fn handle_proposed(&mut self, transition: Transition) {
-        let Transition { head, transaction_id, disposition, rowid_changes, keys, catalog_changes } =
-            transition;
+        let Transition { head, transaction_id, disposition, keys, catalog_changes } = transition;
         let turn = self.turn.as_mut().expect("a write has the turn");
         assert!(!std::mem::replace(&mut turn.has_entry, true), "a turn makes one entry");
         assert_eq!(transaction_id, turn.submission.transaction_id);
@@ -217,10 +204,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
         self.head = head;
         self.snapshots.push_back(head.snapshot.id);
-        let commit_lsn = rowid_changes.is_some().then_some(head.snapshot.id.lsn);
-        if let Some(changes) = rowid_changes {
-            self.rowid_history.apply_commit(head.snapshot.id.lsn, &changes);
-        }
+        let commit_lsn = keys.is_some().then_some(head.snapshot.id.lsn);
         if let Some(keys) = keys {
             self.keys.push_commit(head.snapshot.id.lsn, keys, &catalog_changes);
         }

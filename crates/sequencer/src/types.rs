@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazypage_core::{
     ContentDigest, Digest, Error, Outcome, OutcomeRecord, SnapshotId, TransactionId,
-    script::{CatalogChange, ConflictKind, KeyList, RowidChanges, Rows},
+    script::{CatalogChange, ConflictKind, KeyList, Rows},
     wire::SnapshotInfo,
 };
 
@@ -132,8 +132,6 @@ pub enum Effect {
         page_count: u32,
         /// The digest of the changed pages.
         content: ContentDigest,
-        /// The rowids that the commit inserts and deletes.
-        rowid_changes: RowidChanges,
         /// The changed keys, within their size limit.
         keys: KeyList,
         /// The result of a script.
@@ -168,8 +166,6 @@ pub struct Transition {
     pub(crate) head: Head,
     pub(crate) transaction_id: TransactionId,
     pub(crate) disposition: Disposition,
-    /// Present for a commit.
-    pub(crate) rowid_changes: Option<RowidChanges>,
     /// Present for a commit.
     pub(crate) keys: Option<KeyList>,
     /// The shard must apply these with the entry.

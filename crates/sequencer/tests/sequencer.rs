@@ -34,7 +34,7 @@ fn create_waiter(name: &'static str) -> (Rc<()>, NamedWaiter) {
 impl Driver {
     fn new() -> Self {
         Self {
-            sequencer: Sequencer::new(Head::default(), Default::default(), Default::default()),
+            sequencer: Sequencer::new(Head::default(), Default::default()),
             now: Time::ZERO,
             write_count: 0,
         }
@@ -76,7 +76,6 @@ impl Driver {
         let effect = Effect::Commit {
             page_count: 1,
             content: ContentDigest(1),
-            rowid_changes: Default::default(),
             keys: Default::default(),
             rows: Default::default(),
         };

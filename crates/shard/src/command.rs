@@ -223,6 +223,7 @@ pub(crate) struct Write {
     pub base_outcome_count: u64,
     pub periods: RetentionPeriods,
     pub entry: TailEntry,
+    /// Counts only for a commit without `catalog_changes`.
     pub rowid_changes: RowidChanges,
     /// Rejects the write if it is below the volume's minimum.
     #[serde(with = "lazypage_core::version2::added_field")]

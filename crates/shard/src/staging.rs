@@ -6,7 +6,7 @@ use lazypage_core::{
     limits::{
         MAX_CHUNK_BYTES, MAX_CHUNK_COUNT, MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit,
     },
-    script::{KeyCoverage, KeyList, RowidChanges},
+    script::{KeyCoverage, KeyList},
     wire::Chunk,
 };
 use lazypage_layers::{Manifest, StagedLayer};
@@ -167,9 +167,8 @@ impl Shard {
         let batch_size = MAX_INLINE_COMMIT_BYTES / page_size.as_usize();
         let is_inline = changed.len() <= batch_size as u64;
         let (mut remaining, mut chunk_count) = (changed.0.into_iter(), 0);
-        let rowid_changes = RowidChanges::create_for_restore();
         let keys = KeyList { coverage: KeyCoverage::Restore { to_lsn }, tables: Vec::new() };
-        let change = PageChange { page_count, rowid_changes, keys, ..PageChange::default() };
+        let change = PageChange { page_count, keys, ..PageChange::default() };
         loop {
             let indexes: Vec<_> = remaining.by_ref().take(batch_size).collect();
             let versions = source.read_pages(&indexes).await?;

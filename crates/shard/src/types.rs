@@ -2,7 +2,7 @@
 
 use lazypage_core::{
     CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageDelta, PageIndex, SnapshotId, VolumeId,
-    script::{CatalogChange, KeyList, RowidChanges},
+    script::{CatalogChange, KeyList},
     wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
@@ -63,8 +63,6 @@ pub struct PageChange {
     pub uncompressed: Vec<(PageIndex, bytes::Bytes)>,
     /// The result of [`crate::Shard::seal_chunks`], disjoint from `pages`.
     pub staged: Option<StagedPages>,
-    /// The rowids that the commit inserts and deletes. The default means that they are unknown.
-    pub rowid_changes: RowidChanges,
     /// The changed keys. The sequencer moves them to the outcome record.
     pub keys: KeyList,
 }

@@ -88,11 +88,10 @@ impl Shard {
         self.check_fence()?;
         self.check_second_voter()?;
 
-        let (mut commit, mut reservation, mut rowid_changes) = (None, None, Default::default());
+        let (mut commit, mut reservation) = (None, None);
         if let Some(change) = change {
             check_change(&change)?;
             let PageChange { page_count, content, pages, deltas, staged, .. } = change;
-            rowid_changes = change.rowid_changes;
             let id = base.derive_next(record.transaction_id, page_count, content);
             if let Some(table) = table.filter(|_| !change.uncompressed.is_empty()) {
                 table.propose_commit(id, change.uncompressed);
@@ -120,7 +119,7 @@ impl Shard {
             is_undated,
             entry: TailEntry { record, commit },
             user_version,
-            rowid_changes,
+            rowid_changes: Default::default(),
         };
         let operation = Operation::Volume(volume_id, VolumeOperation::Write(Box::new(write)));
         let pending = self.propose_in_term(term, operation);

@@ -50,7 +50,7 @@ pub struct Conflict {
     pub expected: Rows,
     /// Rows that the re-execution saw and the device did not, in the same form.
     pub found: Rows,
-    /// The rowids that may belong to other rows than when the write was made. Set by the server.
+    /// What a server of release 0.3.0 or earlier has set in place of `replaced_rows`.
     pub reused_rowids: ReusedRowids,
     /// Rowids whose rows at `checked_lsn`, if any, are not those of the write's view. Set by the
     /// server, which omits those beyond a limit.

@@ -1,12 +1,9 @@
-//! Decides whether a rowid may have come to mean another row since a given snapshot.
+//! The bounded summary of reused rowids that releases up to 0.3.0 stored in place of key lists.
 //!
-//! Pages do not show whether a row was updated, or deleted and inserted again. So each commit lists
-//! the rowids that it inserted and deleted, and the volume keeps a bounded summary of them.
+//! Their logs, checkpoints, refusals and outboxes have these types. No new commit adds to them.
 //!
-//! Invariant: if a row existed at `base_lsn`, and a later commit inserted its rowid,
-//! [`RowidHistory::find_reused_since`] contains that rowid. It may contain others too.
-//! Conversely, a rowid that [is reassigned](ReusedRowids::is_reassigned) has certainly lost its row,
-//! except in the result of [`ReusedRowids::abbreviate`].
+//! Invariant: if a row existed in a view, and a later commit of the summary inserted its rowid,
+//! [`RowidHistory::describe_table`] does not report it as kept. It may report kept rows too.
 
 use std::collections::BTreeMap;
 
@@ -22,12 +19,6 @@ use crate::Lsn;
 const MAX_TABLE_COUNT: usize = 256;
 /// Beyond this, two of the older reuses of a table are merged.
 const MAX_REUSE_COUNT: usize = 128;
-/// The ranges of each kind in a conflict. It leaves one for every table.
-const MAX_REPORTED_RANGE_COUNT: usize = MAX_TABLE_COUNT;
-
-/// A commit lists this many separate ranges of a table's inserts, and merges further ones. It omits
-/// further ranges of assignments.
-const MAX_INSERT_RANGE_COUNT: usize = 8;
 
 /// Identifies a table. Tables with the same hash share their history, which is safe.
 type TableHash = u32;
@@ -92,143 +83,7 @@ pub struct RowidChanges {
     tables: Vec<TableChanges>,
     /// Whether it dropped or renamed a table, whose rows may now be in a table of another name.
     #[serde(with = "crate::version2::added_field")]
-    pub removes_table: bool,
-}
-
-/// The result of [`RowidChanges::save_assignments`].
-#[derive(Clone, Debug, Default)]
-pub struct SavedAssignments {
-    /// Each with the index of its table's entry.
-    ranges: Vec<(usize, Bounds)>,
-    replaced_tables: Vec<TableHash>,
-}
-
-impl RowidChanges {
-    /// Returns the changes of a commit that has inserted and deleted no row so far.
-    pub fn create_empty() -> Self {
-        Self { is_known: true, ..Self::default() }
-    }
-
-    /// Returns the unknown changes of a restore, which replaces every table and can undo a reuse.
-    pub fn create_for_restore() -> Self {
-        Self { removes_table: true, ..Self::default() }
-    }
-
-    /// Adds the name of a created or dropped table, or either name of a renamed one.
-    pub fn add_replaced_table(&mut self, table: &str) {
-        if let Some(changes) = self.find_or_add_table(table) {
-            changes.is_replaced = true;
-        }
-    }
-
-    /// Adds a rowid that SQLite's own rule assigned.
-    pub fn add_assignment(&mut self, table: &str, rowid: i64) {
-        let Some(hash) = self.find_or_add_table(table).map(|changes| changes.table) else { return };
-        let has_room = self.tables.len() < MAX_TABLE_COUNT / 2;
-        let can_extend = |it: Bounds| (it.0..=it.1.saturating_add(1)).contains(&rowid);
-        let (assigned, mut range_count) = (Bounds(rowid, rowid), 0);
-        let entries = self.tables.iter_mut().filter(|it| it.table == hash);
-        match entries.inspect(|_| range_count += 1).find(|it| it.assigned.is_none_or(can_extend)) {
-            Some(changes) => changes.assigned = Some(assigned.merge(changes.assigned)),
-            None if has_room && range_count < MAX_INSERT_RANGE_COUNT => {
-                let assigned = Some(assigned);
-                self.tables.push(TableChanges { table: hash, assigned, ..Default::default() })
-            }
-            None => {}
-        }
-    }
-
-    /// Marks the inserts and deletes as unknown. The assignments so far stay certain.
-    pub fn mark_unknown(&mut self) {
-        self.is_known = false;
-    }
-
-    /// Returns whether [`Self::add_assignment`] has listed a rowid.
-    pub fn has_assignments(&self) -> bool {
-        self.tables.iter().any(|changes| changes.assigned.is_some())
-    }
-
-    /// Returns the assignments and the replaced tables so far.
-    pub fn save_assignments(&self) -> SavedAssignments {
-        let tables = self.tables.iter().enumerate();
-        let replaced_tables = self.tables.iter().filter(|it| it.is_replaced);
-        SavedAssignments {
-            ranges: tables.filter_map(|(index, it)| Some((index, it.assigned?))).collect(),
-            replaced_tables: replaced_tables.map(|it| it.table).collect(),
-        }
-    }
-
-    /// Drops the assignments and table replacements since `saved`, which a rollback has undone.
-    pub fn restore_assignments(&mut self, saved: &SavedAssignments) {
-        for changes in &mut self.tables {
-            changes.assigned = None;
-            changes.is_replaced &= saved.replaced_tables.contains(&changes.table);
-        }
-        for &(index, assigned) in &saved.ranges {
-            if let Some(changes) = self.tables.get_mut(index) {
-                changes.assigned = Some(assigned);
-            }
-        }
-    }
-
-    /// Returns whether [`Self::add_insert`] may have received `rowid`.
-    pub fn may_have_inserted(&self, table: &str, rowid: i64) -> bool {
-        let hash = hash_table_name(table);
-        let mut ranges =
-            self.tables.iter().filter(|it| it.table == hash).flat_map(|it| it.inserted);
-        !self.is_known || ranges.any(|range| range.contains(rowid))
-    }
-
-    /// Adds a rowid that SQLite or the application chose.
-    pub fn add_insert(&mut self, table: &str, rowid: i64) {
-        // A conflict takes each row within a range for a deleted one, so distant rowids stay apart.
-        // Only a table's first entry has its deletes, which therefore precede all its ranges.
-        let (hash, has_room) = (hash_table_name(table), self.tables.len() < MAX_TABLE_COUNT / 2);
-        let ranges =
-            self.tables.iter_mut().filter(|it| it.table == hash).flat_map(|it| &mut it.inserted);
-        let mut range_count = 0;
-        let get_distance = |range: &Bounds| rowid.abs_diff(rowid.clamp(range.0, range.1));
-        if let Some(nearest) =
-            ranges.inspect(|_| range_count += 1).min_by_key(|it| get_distance(it))
-        {
-            let inserted = Some(Bounds(rowid, rowid));
-            match get_distance(nearest) > 1 && range_count < MAX_INSERT_RANGE_COUNT && has_room {
-                true => {
-                    self.tables.push(TableChanges { table: hash, inserted, ..Default::default() })
-                }
-                false => *nearest = nearest.merge(inserted),
-            }
-        } else if let Some(changes) = self.find_or_add_table(table) {
-            changes.inserted = Some(Bounds(rowid, rowid).merge(changes.inserted));
-        }
-    }
-
-    /// Adds a rowid of the write's reservation.
-    pub fn add_reserved_insert(&mut self, table: &str, rowid: i64) {
-        if let Some(changes) = self.find_or_add_table(table) {
-            changes.reserved = Some(Bounds(rowid, rowid).merge(changes.reserved));
-        }
-    }
-
-    /// Adds a rowid whose row was deleted, replaced or given another rowid.
-    pub fn add_delete(&mut self, table: &str, rowid: i64) {
-        if let Some(changes) = self.find_or_add_table(table) {
-            changes.deleted = Some(Bounds(rowid, rowid).merge(changes.deleted));
-        }
-    }
-
-    fn find_or_add_table(&mut self, name: &str) -> Option<&mut TableChanges> {
-        let table = hash_table_name(name);
-        if let Some(index) = self.tables.iter().position(|changes| changes.table == table) {
-            return self.tables.get_mut(index);
-        }
-        if self.tables.len() >= MAX_TABLE_COUNT {
-            self.mark_unknown();
-            return None;
-        }
-        self.tables.push(TableChanges { table, ..TableChanges::default() });
-        self.tables.last_mut()
-    }
+    removes_table: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -414,27 +269,6 @@ impl RowidHistory {
         }
         commits
     }
-
-    /// Returns the rowids that commits after `base_lsn` may have reused.
-    pub fn find_reused_since(&self, base_lsn: Lsn) -> ReusedRowids {
-        let list_ranges = |get_ranges: fn(&TableHistory) -> &[(Lsn, Bounds)]| {
-            self.tables.iter().flat_map(move |(table, history)| {
-                let ranges = get_ranges(history).iter().filter(move |(lsn, _)| *lsn > base_lsn);
-                ranges.map(|(lsn, bounds)| (*lsn, (*table, *bounds)))
-            })
-        };
-        let replaced = self.replacement_lsns.iter().filter(|(_, lsn)| **lsn > base_lsn);
-        ReusedRowids {
-            is_complete: base_lsn >= self.floor_lsn,
-            reuses: list_ranges(|history| &history.reuses).map(|(_, range)| range).collect(),
-            // LSN 0 stands for an unknown base, which may follow the assignments.
-            assignments: list_ranges(|it| &it.assignments).filter(|_| base_lsn > 0).collect(),
-            replaced_tables: (self.unknown_lsn)
-                .filter(|lsn| (*lsn..self.floor_lsn).contains(&base_lsn))
-                .map(|_| replaced.map(|(table, _)| *table).collect()),
-            ..ReusedRowids::default()
-        }
-    }
 }
 
 /// Rowids that may belong to another row than when a write was recorded. The default has all.
@@ -460,19 +294,9 @@ pub struct ReusedRowids {
 }
 
 impl ReusedRowids {
-    /// Returns the empty set.
-    pub fn create_empty() -> Self {
-        Self { is_complete: true, ..Self::default() }
-    }
-
-    /// Returns whether [`Self::contains`] is true only for the listed rowids.
+    /// Returns whether only the listed rowids may have been reused.
     pub fn is_complete(&self) -> bool {
         self.is_complete
-    }
-
-    /// Returns whether `rowid` of `table` may have been reused.
-    pub fn contains(&self, table: &str, rowid: i64) -> bool {
-        !self.is_complete || self.is_listed(table, rowid)
     }
 
     /// Returns whether a known commit inserted rowids around `rowid`, among deleted ones of `table`.
@@ -481,71 +305,10 @@ impl ReusedRowids {
         contains_rowid(&self.reuses, table, rowid)
     }
 
-    /// Like [`Self::contains`] for an ordinary table, whose rows no removal of another table affects.
-    pub fn contains_ordinary_row(&self, table: &str, rowid: i64) -> bool {
-        match &self.replaced_tables {
-            Some(tables) => {
-                tables.contains(&hash_table_name(table)) || self.is_listed(table, rowid)
-            }
-            None => self.contains(table, rowid),
-        }
-    }
-
     /// Returns whether SQLite has assigned `rowid` to a new row of `table`.
     pub fn is_reassigned(&self, table: &str, rowid: i64) -> bool {
         self.assignments.iter().any(|(_, range)| contains_rowid(&[*range], table, rowid))
     }
-
-    /// Returns the part that applies to a write with `check`.
-    pub fn select_for_check(&self, check: ReuseCheck) -> Self {
-        match check {
-            ReuseCheck::Always => Self::default(),
-            ReuseCheck::AfterOwnAssignments(own_lsn) => {
-                let mut selected = self.clone();
-                selected.assignments.retain(|(lsn, _)| *lsn > own_lsn);
-                selected
-            }
-            _ => self.clone(),
-        }
-    }
-
-    /// Returns whether no rowid can have been reused.
-    pub fn is_empty(&self) -> bool {
-        self.is_complete && self.reuses.is_empty()
-    }
-
-    /// Returns a superset that is small enough for an outcome record. A resolution stops the check of
-    /// this period, so the assignments are a superset too: one that is omitted would be lost.
-    pub fn abbreviate(&self) -> Self {
-        let (lsns, ranges): (Vec<_>, Vec<_>) = self.assignments.iter().copied().unzip();
-        let last_lsn = lsns.into_iter().max().unwrap_or_default();
-        let assignments = reduce_ranges(&ranges).into_iter().map(|it| (last_lsn, it)).collect();
-        Self { reuses: reduce_ranges(&self.reuses), assignments, replaced_tables: None, ..*self }
-    }
-}
-
-/// Returns a superset of `ranges` within [`MAX_REPORTED_RANGE_COUNT`], by closing the smallest gaps.
-fn reduce_ranges(ranges: &[(TableHash, Bounds)]) -> Vec<(TableHash, Bounds)> {
-    let close_gaps = |ranges: &mut Vec<(TableHash, Bounds)>, max_gap: u64, max_count: usize| {
-        let mut range_count = ranges.len();
-        ranges.dedup_by(|(table, next), (previous_table, previous)| {
-            let is_merged = range_count > max_count
-                && table == previous_table
-                && previous.count_gap(*next) <= max_gap;
-            *previous = previous.merge(is_merged.then_some(*next));
-            range_count -= usize::from(is_merged);
-            is_merged
-        });
-    };
-    let mut ranges = ranges.to_vec();
-    ranges.sort_unstable_by_key(|(table, bounds)| (*table, bounds.0));
-    close_gaps(&mut ranges, 0, 0);
-    for shift in (0..u64::BITS).rev() {
-        if ranges.len() > MAX_REPORTED_RANGE_COUNT {
-            close_gaps(&mut ranges, u64::MAX >> shift, MAX_REPORTED_RANGE_COUNT);
-        }
-    }
-    ranges
 }
 
 fn contains_rowid(ranges: &[(TableHash, Bounds)], table: &str, rowid: i64) -> bool {
@@ -573,110 +336,117 @@ pub enum ReuseCheck {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::script::{KeyCatalog, KeyIndex, KeyList, RowidSet};
+
+    fn create_changes(changes: TableChanges) -> RowidChanges {
+        let tables = vec![TableChanges { table: hash_table_name("job"), ..changes }];
+        RowidChanges { is_known: true, tables, removes_table: false }
+    }
+
+    fn compute_bounds(rowids: &RowidSet) -> Option<Bounds> {
+        Some(Bounds(*rowids.iter_ranges().next()?.start(), *rowids.iter_ranges().last()?.end()))
+    }
+
+    fn find_fate(history: &RowidHistory, view_lsn: Lsn, rowid: i64) -> Option<RowFate> {
+        history.describe_table("job", view_lsn).fates.get(&rowid).copied()
+    }
+
+    /// Commits the replacement of `rowid` by a row to which SQLite has assigned it.
+    fn reassign_rowid(history: &mut RowidHistory, lsn: Lsn, rowid: i64) {
+        let [inserted, deleted, assigned] = [Some(Bounds(rowid, rowid)); 3];
+        let changes = TableChanges { inserted, deleted, assigned, ..TableChanges::default() };
+        history.apply_commit(lsn, &create_changes(changes));
+    }
 
     proptest! {
         /// Each commit toggles some of 12 rowids, and is known or not.
         #[test]
-        fn every_reuse_is_found(
+        fn every_reuse_is_found_across_an_upgrade(
             commits in prop::collection::vec((prop::collection::vec(0..12usize, 0..4), 0..20), 0..60),
+            upgrade_lsn in 0..70u64,
+            first_rowid in prop_oneof![Just(0), Just(MIN_RESERVED_ROWID - 6)],
         ) {
             // For each LSN and rowid: the LSN that inserted its row.
             let mut states = vec![[Some(0); 12]];
-            let mut history = RowidHistory::default();
-            for (lsn, (rowids, unknown_draw)) in (1..).zip(commits) {
-                let mut state = states[states.len() - 1];
-                let mut changes = RowidChanges::create_empty();
-                for rowid in rowids {
-                    state[rowid] = state[rowid].xor(Some(lsn));
-                    match state[rowid] {
-                        Some(_) => changes.add_insert("job", rowid as i64),
-                        None => changes.add_delete("job", rowid as i64),
-                    }
+            let (mut history, mut catalog, mut index) = <(RowidHistory, KeyCatalog, KeyIndex)>::default();
+            for (lsn, (offsets, unknown_draw)) in (1..).zip(commits) {
+                let (mut state, mut list) = (states[states.len() - 1], KeyList::create_empty());
+                let keys = list.get_table_mut("job");
+                for offset in offsets {
+                    state[offset] = state[offset].xor(Some(lsn));
+                    let set = if state[offset].is_some() { &mut keys.inserted } else { &mut keys.deleted };
+                    set.rowids.insert(first_rowid + offset as i64);
                 }
-                history.apply_commit(lsn, &if unknown_draw == 0 { Default::default() } else { changes });
+                let [inserted, deleted] = [&keys.inserted.rowids, &keys.deleted.rowids].map(compute_bounds);
+                let mut changes = create_changes(TableChanges { inserted, deleted, ..Default::default() });
+                if unknown_draw == 0 {
+                    (list, changes) = Default::default();
+                }
+                if lsn <= upgrade_lsn {
+                    history.apply_commit(lsn, &changes);
+                } else {
+                    let changes = catalog.assign_ids(&mut list);
+                    catalog.apply_commit(lsn, &changes);
+                    index.add_commit(lsn, &list);
+                }
                 states.push(state);
             }
-            for (base_lsn, base) in (0..).zip(&states) {
-                let reused = history.find_reused_since(base_lsn);
-                for (rowid, (old, new)) in (0..).zip(base.iter().zip(&states[states.len() - 1])) {
-                    prop_assert!(old.zip(*new).is_none() || old == new || reused.contains("job", rowid));
+            for (view_lsn, view) in (0..).zip(&states) {
+                let lineage = catalog.trace_lineage("job", view_lsn, &history);
+                let fates = lineage.find_fates(&index, &RowidSet::create_full()).now_or_never().unwrap()?;
+                let needs_lookup = !catalog.keeps_all_rows(view_lsn, &history);
+                for (rowid, (old, new)) in (first_rowid..).zip(view.iter().zip(&states[states.len() - 1])) {
+                    let is_found = needs_lookup && fates.contains_key(&rowid);
+                    prop_assert!(old.zip(*new).is_none() || old == new || is_found);
                 }
             }
         }
-    }
 
-    /// Commits the replacement of `rowid` of `table` by a row to which SQLite has assigned it.
-    fn reassign_rowid(history: &mut RowidHistory, lsn: Lsn, table: &str, rowid: i64) {
-        let mut changes = RowidChanges::create_empty();
-        changes.add_delete(table, rowid);
-        changes.add_insert(table, rowid);
-        changes.add_assignment(table, rowid);
-        history.apply_commit(lsn, &changes);
-    }
-
-    proptest! {
         #[test]
         fn merged_ranges_cover_every_reuse(
-            commits in prop::collection::vec(
-                (0..4usize, prop_oneof![-3000..3000i64, any::<i64>()]),
-                300..800,
-            ),
-            base_lsn in 1..300u64,
+            rowids in prop::collection::vec(prop_oneof![-3000..3000i64, any::<i64>()], 150..400),
+            view_lsn in 1..150u64,
         ) {
-            const TABLES: [&str; 4] = ["job", "note", "part", "visit"];
             let mut history = RowidHistory::default();
-            for (lsn, &(table_index, rowid)) in (1..).zip(&commits) {
-                reassign_rowid(&mut history, lsn, TABLES[table_index], rowid);
-            }
-            let reused = history.find_reused_since(base_lsn);
-            let report = reused.abbreviate();
-            prop_assert!(report.reuses.len().max(report.assignments.len()) <= MAX_REPORTED_RANGE_COUNT);
-            for &(table_index, rowid) in &commits[base_lsn as usize..] {
-                let table = TABLES[table_index];
-                prop_assert!(reused.is_listed(table, rowid) && report.is_listed(table, rowid));
-                prop_assert!(report.is_reassigned(table, rowid) || !reused.is_reassigned(table, rowid));
-            }
+            (1..).zip(&rowids).for_each(|(lsn, rowid)| reassign_rowid(&mut history, lsn, *rowid));
+            let fates = history.describe_table("job", view_lsn).fates;
+            prop_assert!(rowids[view_lsn as usize..].iter().all(|rowid| fates.contains_key(rowid)));
+            let last_fate = RowFate::Replaced(rowids.len() as Lsn);
+            prop_assert_eq!(fates.get(&rowids[rowids.len() - 1]), Some(&last_fate));
         }
     }
 
     #[test]
-    fn row_between_frequently_or_densely_reused_ones_is_not_listed() {
+    fn row_between_frequently_or_densely_reused_ones_is_kept() {
         let frequent_rowids = Vec::from_iter([1, 2000].into_iter().cycle().take(1000));
-        let dense_rowids = Vec::from_iter((0..300).flat_map(|it| [2 * it, 2000 + 2 * it]));
+        let dense_rowids = Vec::from_iter((0..300).flat_map(|index| [2 * index, 2000 + 2 * index]));
         for rowids in [frequent_rowids, dense_rowids] {
             let mut history = RowidHistory::default();
-            (2..).zip(rowids).for_each(|(lsn, it)| reassign_rowid(&mut history, lsn, "job", it));
-            assert!(!history.find_reused_since(1).abbreviate().is_listed("job", 900));
+            (2..).zip(rowids).for_each(|(lsn, rowid)| reassign_rowid(&mut history, lsn, rowid));
+            assert_eq!(find_fate(&history, 1, 900), None);
         }
     }
 
+    /// A history that starts after LSN 0 does not know how far a slot has come.
     #[test]
-    fn reserved_rowid_is_reused_only_if_its_slot_has_passed_it() {
-        let mut history = RowidHistory::default();
-        for (lsn, block, expected) in [(1, 5, false), (2, 6, false), (3, 6, true)] {
-            let mut changes = RowidChanges::create_empty();
-            [1, i64::MAX].into_iter().for_each(|rowid| changes.add_delete("job", rowid));
-            changes.add_reserved_insert("job", block << 44);
-            history.apply_commit(lsn, &changes);
-            assert_eq!(history.find_reused_since(lsn - 1).contains("job", block << 44), expected);
+    fn reserved_rowid_is_reused_only_if_its_slot_may_have_passed_it() {
+        for start_lsn in [0, 1] {
+            let mut history = RowidHistory::starting_at(start_lsn);
+            for (lsn, (block, expected)) in
+                (start_lsn + 1..).zip([(5, start_lsn > 0), (6, false), (6, true)])
+            {
+                let (deleted, reserved) =
+                    (Some(Bounds(1, i64::MAX)), Some(Bounds(block << 44, block << 44)));
+                history.apply_commit(
+                    lsn,
+                    &create_changes(TableChanges { deleted, reserved, ..Default::default() }),
+                );
+                assert_eq!(find_fate(&history, lsn - 1, block << 44).is_some(), expected);
+            }
         }
-    }
-
-    #[test]
-    fn deletes_and_appends_reuse_nothing() {
-        let (mut history, mut changes) = (RowidHistory::default(), RowidChanges::create_empty());
-        changes.add_delete("job", 9);
-        changes.add_insert("job", 11);
-        history.apply_commit(1, &changes);
-        assert_eq!(history.find_reused_since(0), ReusedRowids::create_empty());
-        changes.add_insert("job", 9);
-        history.apply_commit(2, &changes);
-        let reused = history.find_reused_since(1);
-        let results = [("job", 8), ("job", 9), ("note", 9)].map(|(t, id)| reused.contains(t, id));
-        assert_eq!(results, [false, true, false]);
-        assert!(!history.find_reused_since(2).contains("job", 9));
     }
 }

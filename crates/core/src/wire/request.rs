@@ -8,7 +8,7 @@ use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdmi
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId,
-    script::{KeyList, RowBasis, RowidChanges, Rows, Script, ShortHash},
+    script::{KeyList, RowBasis, Rows, Script, ShortHash},
 };
 
 /// A request and its authorization.
@@ -227,8 +227,6 @@ pub struct PageCommit {
     /// The digest of all pages, required with chunks: a late duplicate from another attempt may
     /// have replaced one. A mismatch leaves the write undecided, so the caller stages again.
     pub content: Option<ContentDigest>,
-    /// The rowids that the pages insert and delete, if the device knows them.
-    pub rowid_changes: RowidChanges,
     /// The `user_version` that the application was written for. The write is refused with
     /// `SchemaOutdated` if this is below the volume's minimum.
     pub user_version: Option<i32>,

@@ -31,7 +31,7 @@ pub async fn prepare_pages(
     let decode = move || decode_pages(pages, delta_bases, base.page_size);
     let (mut change, uncompressed) =
         if commit.pages.len() > MAX_ASYNC_PAGES { run_blocking(decode).await? } else { decode()? };
-    (change.page_count, change.rowid_changes) = (page_count, commit.rowid_changes.clone());
+    change.page_count = page_count;
     change.keys = commit.keys.clone();
     change.keys.limit_size();
     if matches!(change.keys.coverage, KeyCoverage::Restore { .. }) {

@@ -338,7 +338,7 @@ impl Writer<'_> {
         &self,
         turn: &Turn,
         session: &mut SqlSession<'_>,
-        Changes { page_count, pages, rowid_changes, keys, .. }: Changes,
+        Changes { page_count, pages, keys, .. }: Changes,
         has_stored_chunk: &AtomicBool,
     ) -> Result<PageChange> {
         let (shard, volume_id) = (self.context.shard, self.volume_id);
@@ -375,13 +375,6 @@ impl Writer<'_> {
         if content != *expected_content.lock() {
             bail!(Unavailable, "another upload has replaced a chunk of the script's pages");
         }
-        Ok(PageChange {
-            page_count,
-            content,
-            rowid_changes,
-            keys,
-            staged: Some(staged),
-            ..PageChange::default()
-        })
+        Ok(PageChange { page_count, content, keys, staged: Some(staged), ..PageChange::default() })
     }
 }

@@ -23,7 +23,7 @@ mod worker_process;
 use bytes::Bytes;
 use lazypage_core::{
     PageIndex, Result,
-    script::{KeyList, ReadToken, RowidChanges, Rows, Script},
+    script::{KeyList, ReadToken, Rows, Script},
     wire::StatementRows,
 };
 
@@ -62,7 +62,6 @@ pub struct Changes {
     pub pages: PageList,
     /// Whether [`SqlSession::read_more_pages`] has further pages.
     pub has_more: bool,
-    pub rowid_changes: RowidChanges,
     pub keys: KeyList,
 }
 

@@ -92,13 +92,7 @@ pub fn convert_execution(
         let mut remaining = UnsentPages { pages, indexes };
         let (pages, has_more) = (remaining.take_batch()?, remaining.indexes.len() > 0);
         execution.keys.limit_size();
-        changes = Some(Changes {
-            page_count,
-            pages,
-            has_more,
-            rowid_changes: Default::default(),
-            keys: execution.keys,
-        });
+        changes = Some(Changes { page_count, pages, has_more, keys: execution.keys });
         *unsent = has_more.then_some(remaining);
     }
     let read = execution.read_token.map(|token| {

@@ -51,8 +51,8 @@ impl Sequencers {
         }
         let (VolumeHead { snapshot, outcome_count, .. }, catalog, rowid_history) =
             shard.get_key_catalog(volume_id)?;
-        let keys = PendingKeys::new(catalog, rowid_history.clone());
-        let machine = Machine::new(Head { snapshot, outcome_count }, rowid_history, keys);
+        let keys = PendingKeys::new(catalog, rowid_history);
+        let machine = Machine::new(Head { snapshot, outcome_count }, keys);
         let sequencer = Sequencer::start(shard, status.term, machine, shard.open_head(volume_id)?);
         let entry = Entry {
             sequencer: sequencer.clone(),

@@ -208,13 +208,12 @@ impl Turn {
             Ok(output) => output,
             Err(error) => return self.propose_entry(Effect::Refusal(error), None),
         };
-        let Some(Changes { page_count, pages, has_more, rowid_changes, keys }) = output.changes
-        else {
+        let Some(Changes { page_count, pages, has_more, keys }) = output.changes else {
             return self.propose_entry(Effect::Unchanged(output.rows), None);
         };
         assert!(!has_more, "a large change is staged");
         let change = self.encode_pages(page_count, &pages);
-        let change = PageChange { rowid_changes, keys, uncompressed: pages.clone(), ..change };
+        let change = PageChange { keys, uncompressed: pages.clone(), ..change };
         self.propose_commit(change, pages, output.rows)
     }
 
@@ -259,12 +258,9 @@ impl Turn {
         // Pending pages represent neither staged pages nor truncations.
         let is_representable =
             change.staged.is_none() && page_count >= self.head.snapshot.page_count;
-        let rowid_changes = change.rowid_changes.clone();
         let keys = std::mem::take(&mut change.keys);
-        let decision = self.propose_entry(
-            Effect::Commit { page_count, content, rowid_changes, keys, rows },
-            Some(change),
-        )?;
+        let decision =
+            self.propose_entry(Effect::Commit { page_count, content, keys, rows }, Some(change))?;
         let sequencer = self.get_sequencer();
         let applied_count = sequencer.get_applied_count().unwrap_or(0);
         let pending_bytes = {

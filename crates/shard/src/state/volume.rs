@@ -64,6 +64,7 @@ pub(crate) struct Volume {
     pub devices: Devices,
     pub slots: RowidSlots,
     pub values: StagedValues,
+    /// Covers the commits that have no key list.
     pub rowid_history: RowidHistory,
     /// The Unix time of its import, if the file may contain writes of an earlier volume of this name.
     #[serde(with = "lazypage_core::version2::added_field")]
@@ -373,13 +374,15 @@ impl Volume {
             self.retention.record_commit(previous, time, write.periods);
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
-            self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
             if write.is_undated {
                 self.first_undated_lsn.get_or_insert(commit.id.lsn);
             }
             match &write.catalog_changes {
                 Some(changes) => self.key_catalog.apply_commit(commit.id.lsn, changes),
-                None => self.key_catalog.apply_unlisted_commit(commit.id.lsn),
+                None => {
+                    self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
+                    self.key_catalog.apply_unlisted_commit(commit.id.lsn);
+                }
             }
             if let Some(table) = self.page_table.get() {
                 match commit.staged.is_some() || commit.page_count < previous.page_count {
