@@ -7,7 +7,7 @@ mod splice;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, PageContent, PageDelta, PageIndex, PageSize, Result,
     SnapshotId, TransactionId,
-    script::{KeyList, RowBasis, RowidChanges, Rows},
+    script::{KeyList, RowBasis, Rows},
     wire::{Chunk, OVERFLOW_HEADER_BYTES, Operation, PageCommit, SplicedPages},
 };
 use serde::{Deserialize, Serialize};
@@ -42,8 +42,7 @@ pub struct PageWrite {
     splices: Vec<Splice>,
     /// The pages as they are sent, unless they are staged.
     inline_pages: Option<Vec<(PageIndex, PageContent)>>,
-    /// Releases up to 0.3.0 stored this. It names tables by hashes, so it gives no key list.
-    rowid_changes: RowidChanges,
+    _retired_rowid_changes: (),
     /// The `user_version` that the application was written for, if the caller sets it.
     pub user_version: Option<i32>,
     /// The keys that the write changed. They are unknown unless the caller sets them.
@@ -75,7 +74,7 @@ impl From<PageWriteVersion1> for PageWrite {
             pages: old.pages,
             splices: Vec::new(),
             inline_pages: old.inline_pages,
-            rowid_changes: RowidChanges::default(),
+            _retired_rowid_changes: (),
             keys: KeyList::default(),
             token_bases: Vec::new(),
             user_version: None,
@@ -130,7 +129,7 @@ impl PageWrite {
             pages: pages.into_iter().collect(),
             splices: Vec::new(),
             inline_pages: is_inline.then_some(inline_pages),
-            rowid_changes: RowidChanges::default(),
+            _retired_rowid_changes: (),
             keys: KeyList::default(),
             token_bases: Vec::new(),
             user_version: None,

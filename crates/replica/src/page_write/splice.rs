@@ -95,12 +95,10 @@ impl PageWrite {
         other_positions.sort_unstable();
         let positions = other_positions.into_iter().chain(spliced_positions);
         let pages = positions.map(|position| self.pages[position].clone()).collect();
-        let (inline_pages, rowid_changes) = (None, self.rowid_changes.clone());
         Ok(Some(Self {
             pages,
             splices,
-            inline_pages,
-            rowid_changes,
+            inline_pages: None,
             keys: self.keys.clone(),
             token_bases: self.token_bases.clone(),
             ..*self
