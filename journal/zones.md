@@ -97,7 +97,6 @@ So `cluster status` starts the comparison, at most once in 10 s per shard.
 The longest gap between commits was 2.6 s (one run, a busy machine, a build at `opt-level = 1`).
 
 ## Not done
-- `cluster recover` accepts one node. After a power loss from which a zone of several machines does not return, start all but one of them empty.
 - With three zones and one of them down, no drain or removal completes.
 - Reads prefer a copy on their machine, but not one in their zone.
 - A zone's failure at peak load has not been measured on separate machines.
