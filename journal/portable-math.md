@@ -14,6 +14,9 @@ processor: with FMA disabled, an index on `exp(x)` in plain SQLite missed 59 of 
 - `pxfm`, which rounds correctly, for the exponential, logarithmic and trigonometric functions. It differs from glibc for up to 0.3% of arguments.
 - `libm` for the hyperbolic functions, and fdlibm's formula for `log10`. They use only exactly defined operations.
 
+`pxfm` also selects code by processor. With and without FMA, each of its 11 functions gave equal bits for 10 million random arguments on x86-64.
+AArch64 was not tested.
+
 Both versions are pinned. The private SQLite calls them through `math.patch`, also for the rank of FTS5, and is compiled without
 fused multiply-add. The extension registers them on each connection that opens or attaches a volume.
 
@@ -31,7 +34,8 @@ An index that the C library has built is wrong for the new functions.
 
 The marker is a reserved field of page 0, so it belongs to the snapshot. The VFS sets it in the commit that creates the first math index, and keeps it
 across VACUUM. `REINDEX EXPRESSIONS` sets it before it rebuilds. A database without a math index never has it, so its bytes are as before.
-A snapshot with a math index and no marker uses the C library, exactly as 0.3.0 did. The schema is searched only when a math function is first called.
+A snapshot with a math index and no marker uses the C library, exactly as 0.3.0 did. The schema is searched only at a schema change, and when a math function is first called.
+The first version read the schema from the source at the commit, which failed offline after an eviction. The VFS now keeps a copy of those pages.
 
 An import rebuilds in the client, over the file's pages, so the volume still starts at LSN 1. For a volume of an earlier release, the leader
 rebuilds during the first sync. It does so after that device's writes, which therefore stay valid. Other volumes pay one cache lookup per sync.

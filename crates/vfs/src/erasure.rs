@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use lazypage_core::{PageIndex, PageSet, Result};
+use lazypage_core::{ErrorKind, PageIndex, PageSet, Result};
 
 use crate::DirtyPages;
 use crate::btree::{BtreePage, OVERFLOW_HEADER_BYTES};
@@ -106,7 +106,11 @@ fn find_new_leaves(freelist: &FreelistPrefix, base: &mut Base<'_>) -> Result<Pag
         && Some(index) != freelist.next_trunk
         && index < base.page_count
     {
-        (base.read_page)(index, &mut page)?;
+        match (base.read_page)(index, &mut page) {
+            // The replica has evicted the trunk. Its leaves are erased again, which is harmless.
+            Err(error) if error.kind == ErrorKind::NotResident => break,
+            result => result?,
+        }
         previous.add_trunk(index, &page);
     }
     Ok(PageSet(leaves.0 - previous.leaves.0))

@@ -2,6 +2,7 @@
 //!
 //! Malformed pages end the traversal without an error: SQLite reports them itself.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lazypage_core::{PageIndex, PageSet, Result};
@@ -45,6 +46,42 @@ impl SchemaKey {
         let read_page = |index, page: &mut [u8]| source.read_page(index, page);
         visit_linked_pages(&first_page, page_count, read_page, |page| _ = hasher.update(page))?;
         Ok(Self(hasher.finalize().into()))
+    }
+}
+
+/// A copy of the pages of `sqlite_schema`, except page 0. A commit needs them even if the source has
+/// evicted them.
+#[derive(Default)]
+pub struct SchemaPages {
+    /// The result of [`compute_schema_digest`].
+    pub digest: Option<u64>,
+    pages: BTreeMap<PageIndex, Vec<u8>>,
+}
+
+impl SchemaPages {
+    pub fn copy_pages(
+        first_page: &[u8],
+        page_count: u32,
+        mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let mut pages = BTreeMap::new();
+        let digest = compute_schema_digest(first_page, page_count, |index, page| {
+            read_page(index, page).map(|()| _ = pages.insert(index, page.to_vec()))
+        })?;
+        Ok(Self { digest: Some(digest), pages })
+    }
+
+    pub fn has_any_page(&self, indexes: &PageSet) -> bool {
+        self.pages.keys().any(|&index| indexes.contains(index))
+    }
+
+    /// Any other page reads as zeros.
+    pub fn read_page(&self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        match self.pages.get(&index) {
+            Some(bytes) => page.copy_from_slice(bytes),
+            None => page.fill(0),
+        }
+        Ok(())
     }
 }
 
