@@ -405,10 +405,15 @@ class Experiment:
                     elif choice < 0.5:
                         file.truncate()
 
+    def list_drainable_nodes(self) -> list[str]:
+        """Lists the nodes without which three nodes remain, or with --zones three zones."""
+        get_domain = get_zone if self.options.zones else str
+        return [node for node in NODES if len(set(map(get_domain, set(NODES) - {node}))) >= 3]
+
     def inject_overlapping_outages(self, duration_seconds: float) -> None:
         """Kills, pauses, cuts off and drains nodes without waiting for a recovery in between."""
         cluster, deadline = self.cluster, time.monotonic() + duration_seconds
-        drained_node = self.random.choice(NODES) if len(NODES) > 3 else None
+        drained_node = self.random.choice(self.list_drainable_nodes()) if len(NODES) > 3 else None
         drain_thread = threading.Thread(
             target=cluster.run_command, args=("cluster", "drain", drained_node)
         )
@@ -675,6 +680,8 @@ class Experiment:
             required_faults.discard(fault)
             pending_faults = [other for other in pending_faults if other != fault]
             node, other_node = self.random.sample(NODES, 2)
+            while fault.endswith("_drain") and node not in self.list_drainable_nodes():
+                node, other_node = self.random.sample(NODES, 2)
             store = self.random.choice(self.cluster.stores)
             self.back_up_server(self.random.choice(disk_owners))
             time.sleep(self.random.uniform(0.5, 1.5))
