@@ -1,6 +1,6 @@
 # K5: one lost disk after `cluster recover`, or an older and an empty disk, loses a commit
 
-Status: (b) is fixed for an empty disk. (a), and (b) with an older disk beside an absent machine, are outside the fault model
+Status: (b) is fixed for an empty disk. (a), and (b) after a disk that was declared lost has returned, are outside the fault model
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (b) After a demoted
 replica had replaced a lost voter, that voter and an empty disk recovered from each other. (a) An older and an empty
@@ -52,8 +52,9 @@ and one is older. `known/k05_older_disk_and_empty_disk` asserts that limit, and 
 **The rest of (b) is outside the fault model.** It needs all of these: the operator declares node 2 lost; nodes 1 and 3 commit;
 disk 1 is replaced by a copy from before the declaration; node 2 returns although it was declared lost; node 3 is absent; and the
 marker is unreadable, because its copies are on machines 1 and 3, or because node 2 was only frozen and storage takes over 0.5 s.
-Disk 2 claims a vote that the operator gave away, and lacks the commits that were acknowledged with that vote. So it is an older
-copy of that voter's disk, and disk 1 is a second one. Both holders of the commit are gone, and by the argument above, what
-remains equals an ordinary restart beside a dead machine. Halting there would halt every such restart.
+Physically, that is one bad disk and one crashed machine. What puts it outside is the false declaration: a disk that was declared lost
+returns, and claims a vote that was given away. If node 2 returns on an empty directory, as the manual now says, it waits for node 3,
+and nothing is lost. A first version of this proof called disk 2 a second older copy; a model reviewer rejected that as a mere definition.
+Tolerating the false declaration would halt every restart beside a dead machine.
 
 **Tests.** `known/k05_recover_marker_lost_with_store`, `followup/older_disk_after_recover_loses_commit`, `either_voter_recovers_from_the_other_alone`.

@@ -2,7 +2,7 @@
 and collect garbage, which deletes node3's checkpoints, and keep running. node3 is forced by mistake,
 and started. Each process that exits is restarted.
 Expected: (P1.1, O12) all nodes become ready, and each volume keeps its rows and its id.
-270b0c88: the running nodes discard their logs.
+270b0c88: the shards halt.
 """
 
 import time

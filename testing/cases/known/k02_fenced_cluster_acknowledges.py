@@ -32,7 +32,7 @@ def run_scenario(name: str, has_outage: bool, flags: list[str], expected_exit_co
     else:
         names = successor.read_job_names()
         is_fenced = wait_until(lambda: isinstance(owner.read_job_names(timeout=3), str), 30)
-        is_correct = is_fenced and names == ["first"]
+        is_correct = error is None and is_fenced and names == ["first"]
     actual = f"{exit_code=}, {error=}, {names=}"
     check_result(name, exit_code == expected_exit_code and is_correct, actual)
     owner.kill_nodes()
