@@ -5,6 +5,7 @@ mod checked;
 mod columns;
 mod decoding;
 mod execution;
+mod index_ranges;
 mod inputs;
 mod insert_sources;
 mod keys;
