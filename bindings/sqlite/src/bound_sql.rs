@@ -1,6 +1,7 @@
 //! A statement of the application with its parameters, as far as `sqlite3_expanded_sql` shows them.
 //!
-//! That function rounds a REAL to 15 digits, and some builds truncate each text and blob.
+//! That function rounds a REAL to 15 digits, and ends a text at its first NUL. Some builds also truncate
+//! each text and blob.
 
 use std::sync::Arc;
 
@@ -8,9 +9,22 @@ use lazypage_client::{Statement, Value};
 use lazypage_core::script::Counters;
 use lazypage_core::script::tokens::{Token, tokenize};
 
+/// Exceeds the relative error of [`Parameter::Rounded`].
+pub const ROUNDING_ERROR: f64 = 1e-14;
+
+pub fn get_text_bytes(value: &Value) -> Option<&[u8]> {
+    match value {
+        Value::Text(text) => Some(text.as_bytes()),
+        Value::NonUtf8Text(bytes) => Some(bytes),
+        _ => None,
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Parameter {
     Exact(Value),
+    /// The whole text, or its part before a NUL.
+    TextUntilNul(Value),
     Rounded(f64),
     /// The start of a text or blob, and the length of all of it.
     Truncated {
@@ -90,8 +104,12 @@ impl Parameter {
     pub fn matches_value(&self, value: &Value) -> bool {
         let (prefix, byte_count, bytes) = match (self, value) {
             (Self::Exact(own), _) => return own == value,
+            (Self::TextUntilNul(own), _) => {
+                let parts = get_text_bytes(value).map(|bytes| bytes.split(|&byte| byte == 0));
+                return parts.and_then(|mut parts| parts.next()) == get_text_bytes(own);
+            }
             (Self::Rounded(own), Value::Real(real)) => {
-                return (own - real).abs() <= own.abs() * 1e-14;
+                return (own - real).abs() <= own.abs() * ROUNDING_ERROR;
             }
             // A REAL column stores a whole number as an integer.
             (Self::Rounded(own), Value::Integer(integer)) => return *own == *integer as f64,
@@ -111,19 +129,8 @@ impl Parameter {
         if let Self::Exact(value) = self { Some(value.clone()) } else { None }
     }
 
-    /// Like [`Self::get_exact_value`], but accepts a whole number of up to 15 digits, because
-    /// better-sqlite3 binds an integer key as a REAL.
-    pub fn get_key_value(&self) -> Option<Value> {
-        match self {
-            Self::Rounded(real) if real.fract() == 0.0 && real.abs() < 1e15 => {
-                Some(Value::Real(*real))
-            }
-            _ => self.get_exact_value(),
-        }
-    }
-
     /// Returns its exact value, or else the only one of `stored_values` that it may be. A REAL that
-    /// matches none stays rounded.
+    /// matches none stays rounded, and such a text is taken to have no NUL.
     pub fn restore_value<'a>(
         &self,
         stored_values: impl Iterator<Item = &'a Value>,
@@ -136,6 +143,7 @@ impl Parameter {
         match (self, first) {
             _ if candidates.any(|other| Some(other) != first) => None,
             (Self::Rounded(real), None | Some(Value::Integer(_))) => Some(Value::Real(*real)),
+            (Self::TextUntilNul(text), None) => Some(text.clone()),
             _ => first.cloned(),
         }
     }
@@ -143,9 +151,10 @@ impl Parameter {
     fn count_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Exact(Value::Text(text)) => text.len(),
-                Self::Exact(Value::Blob(bytes) | Value::NonUtf8Text(bytes))
-                | Self::Truncated { prefix: bytes, .. } => bytes.len(),
+                Self::TextUntilNul(text) => get_text_bytes(text).map_or(0, <[u8]>::len),
+                Self::Exact(Value::Blob(bytes)) | Self::Truncated { prefix: bytes, .. } => {
+                    bytes.len()
+                }
                 _ => 0,
             }
     }
@@ -180,7 +189,12 @@ pub fn parse_parameters(
     let (mut parameters, mut end) = (Vec::new(), 0);
     for token in tokenize(sql).filter(is_parameter) {
         expanded_sql = expanded_sql.strip_prefix(&sql.as_bytes()[end..token.offset])?;
-        parameters.push(Parameter::take_expansion(&mut expanded_sql, max_bytes)?);
+        parameters.push(match Parameter::take_expansion(&mut expanded_sql, max_bytes)? {
+            Parameter::Exact(text @ (Value::Text(_) | Value::NonUtf8Text(_))) => {
+                Parameter::TextUntilNul(text)
+            }
+            parameter => parameter,
+        });
         end = token.offset + token.text.len();
     }
     (*expanded_sql == sql.as_bytes()[end..]).then_some(parameters)

@@ -19,10 +19,12 @@ pub struct PageAccesses {
     /// The pages that have entered SQLite's page cache for a write cursor. Its accesses to a page
     /// that was already cached are not reported.
     pub write_pages: PageSet,
+    /// Whether they include the accesses of a statement that has started later.
+    pub is_shared: bool,
 }
 
 impl PageAccesses {
-    fn add_accesses(&mut self, other: &Self) {
+    pub fn add_accesses(&mut self, other: &Self) {
         self.read_pages.0 |= &other.read_pages.0;
         self.write_pages.0 |= &other.write_pages.0;
     }
@@ -84,6 +86,7 @@ impl AccessLog {
     pub fn handle_start(&mut self, statement: RunningStatement) {
         if self.find_run_index(statement).is_none() {
             self.attribute_pending_accesses();
+            self.runs.iter().for_each(|run| run.accesses.lock().is_shared = true);
             self.runs.push(create_run(statement));
         }
     }
@@ -102,6 +105,15 @@ impl AccessLog {
             self.transaction.unattributed.add_accesses(&run.accesses.lock());
         }
         self.last_ended_run = run.is_logged.then_some(run);
+    }
+
+    pub fn is_logged(&self, statement: RunningStatement) -> bool {
+        self.find_run_index(statement).is_some_and(|index| self.runs[index].is_logged)
+    }
+
+    /// Call it after a commit. The rows that an open cursor has read may have moved to `pages`.
+    pub fn add_committed_pages(&mut self, pages: &PageSet) {
+        self.transaction.all.write_pages.0 |= &pages.0;
     }
 
     /// Returns the accesses of the current run of `statement`, which are no longer unattributed.

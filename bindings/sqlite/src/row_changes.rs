@@ -4,7 +4,6 @@
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
 //! retried and forced. `journal/extension-row-changes.md` has the alternatives.
 
-mod constraints;
 mod deltas;
 mod diff;
 mod events;
@@ -12,11 +11,11 @@ mod foreign_keys;
 mod format;
 mod groups;
 mod hidden_writes;
+mod keys;
 mod numbers;
 mod orphans;
 mod overrides;
 mod position;
-mod queries;
 mod reads;
 mod renumbering;
 mod replay;
@@ -25,13 +24,16 @@ mod schema;
 mod script;
 mod slots;
 mod table;
+mod target;
 mod triggers;
 mod unique_values;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
-use lazypage_core::script::{Settings, tokens::tokenize, write_set::check_placeholders};
+use lazypage_core::script::{KeyList, Settings, tokens::tokenize, write_set::check_placeholders};
 use lazypage_core::{Result, bail};
 
 use self::deltas::{add_default_values, read_unchanged_rows};
@@ -39,6 +41,8 @@ pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
 use self::events::{EventsByRow, StatementRun};
 use self::hidden_writes::list_hidden_writes;
+use self::keys::list_keys;
+pub use self::keys::list_reported_keys;
 pub use self::overrides::Overrides;
 use self::reads::Reads;
 pub use self::renumbering::Renumbering;
@@ -47,16 +51,19 @@ use self::rowids::{SEQUENCE_TABLE, check_autoincrement_counters, may_get_rowid_f
 use self::schema::Schema;
 use self::script::build_script;
 use self::table::{COLUMNS_SQL, Table};
+use self::target::Target;
 use self::unique_values::UpdateStrategy;
 use crate::row_log::{LoggedStatement, TransactionLog};
 use crate::words::Names;
 use crate::write_statement::WriteStatement;
 
+const SQLITE_CONSTRAINT_UNIQUE: i32 = 2067;
+
 /// What is known of a transaction, besides its pages.
 pub struct Commit<'a> {
     pub replica: &'a Replica,
     /// A transaction on its base, which `replica` reads too.
-    pub base: &'a PageTransaction,
+    pub base: &'a RefCell<PageTransaction>,
     pub schema: &'a Schema,
     /// The name of the volume in its connection.
     pub schema_name: String,
@@ -66,6 +73,8 @@ pub struct Commit<'a> {
     pub settings: Settings,
     pub overrides: Overrides,
     pub temporary_view_names: BTreeSet<String>,
+    /// A cache, by table name.
+    pub targets: RefCell<BTreeMap<String, Rc<Target>>>,
 }
 
 impl Commit<'_> {
@@ -92,6 +101,36 @@ impl Commit<'_> {
     }
 }
 
+/// The changes of one COMMIT, in the two forms that are stored beside its pages.
+pub struct DerivedChanges {
+    pub keys: KeyList,
+    /// An error if no script can repeat the changes.
+    pub script: Result<Script>,
+}
+
+/// The tables that a transaction has changed or written.
+#[derive(Default)]
+struct WrittenTables {
+    ordinary_tables: Vec<WrittenTable>,
+    /// The tables behind virtual ones.
+    shadow_tables: Vec<WrittenTable>,
+    /// The changes of [`SEQUENCE_TABLE`].
+    counters: TreeChanges,
+}
+
+impl WrittenTables {
+    /// Fails if no script can repeat these changes.
+    fn check_repeatability(&self, commit: &Commit) -> Result<()> {
+        check_autoincrement_counters(&self.ordinary_tables, &self.counters)?;
+        let mut names = self.shadow_tables.iter().map(|(table, _)| &table.name);
+        if let Some(name) = names.find_map(|name| commit.schema.find_virtual_table(name)) {
+            bail!(SqlError, "it changes the virtual table {name:?}");
+        }
+        let mut tables = self.ordinary_tables.iter();
+        tables.try_for_each(|(table, _)| commit.overrides.check_table(commit.replica, &table.name))
+    }
+}
+
 /// The records that one transaction has changed.
 pub struct ChangedRecords {
     /// For each table of the schema.
@@ -111,7 +150,8 @@ impl ChangedRecords {
             bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
         let schema = Schema::read(replica, read_pages)?;
-        let all_changes = comparison.compare_trees(&schema.table_roots, &schema.index_roots)?;
+        let index_roots = Vec::from_iter(schema.indexes.iter().map(|index| index.root));
+        let all_changes = comparison.compare_trees(&schema.table_roots, &index_roots)?;
         Ok((schema, Self { all_changes }))
     }
 
@@ -137,13 +177,13 @@ impl ChangedRecords {
         self.all_changes.iter().find_map(find_new_error).map_or(Ok(()), Err)
     }
 
-    /// Derives a script that makes these changes, and returns the result of `record_script` for it.
+    /// Lists the changed keys, and derives a script that makes these changes. `record_script` records it.
     /// The changes include the effects of triggers and foreign keys, so it does not run those again.
-    pub fn derive_script(
+    pub fn derive_changes(
         self,
         commit: &Commit,
         mut record_script: impl FnMut(Script) -> Result<Script>,
-    ) -> Result<Script> {
+    ) -> Result<DerivedChanges> {
         let Commit { replica, schema, log, .. } = *commit;
         let texts = BTreeSet::from_iter(log.statements.iter().map(|it| &*it.text.sql));
         let writes =
@@ -151,13 +191,13 @@ impl ChangedRecords {
         let find_write = |it: &LoggedStatement| writes[&*it.text.sql].as_ref();
         let runs = log.statements.iter().map(|it| StatementRun::new(log, it, find_write(it)));
         let mut runs = Vec::from_iter(runs);
-        let (mut tables, counters) = self.list_written_tables(commit, &runs)?;
-        add_replayed_events(commit, &mut runs, &tables);
-        let hidden_writes = list_hidden_writes(commit, &runs, &tables);
+        let mut written = self.list_written_tables(commit, &runs)?;
+        let tables = &mut written.ordinary_tables;
+        add_replayed_events(commit, &mut runs, tables);
         let mut events =
             EventsByRow::collect_events(&runs, &Vec::from_iter(tables.iter().map(|it| &it.0)));
         events.0.retain(|name, _| schema.find_virtual_table(name).is_none());
-        for (table, changes) in &mut tables {
+        for (table, changes) in tables {
             let records = read_unchanged_rows(replica, table, &events, changes)?;
             for record in records.iter().filter(|_| !log.is_complete) {
                 events.clear_inserts(table, record);
@@ -165,35 +205,33 @@ impl ChangedRecords {
             changes.old_records.extend_from_slice(&records);
             changes.new_records.extend(records);
         }
-        let mut record_with = |strategy| {
-            let mut reads = Reads::collect_reads(commit, &runs, hidden_writes.clone())?;
-            let script =
-                build_script(commit, &tables, &counters, (&runs, &events), &mut reads, strategy)?;
-            if !reads.final_queries.is_empty() {
-                let mut script = Script { based_on: reads.build_token()?, ..script.clone() };
-                script.statements.extend_from_slice(&reads.final_queries);
-                match record_script(script) {
-                    Ok(recorded) => return Ok(recorded),
-                    Err(_) => reads.remove_final_queries(),
+        let WrittenTables { ordinary_tables: tables, shadow_tables, counters } = &written;
+        let keys = list_keys(commit, tables.iter().chain(shadow_tables), &runs, &events);
+        let script = written.check_repeatability(commit).and_then(|()| {
+            let hidden_writes = list_hidden_writes(commit, &runs, tables);
+            let mut reads = Reads::collect_reads(commit, &runs, tables, &hidden_writes)?;
+            let based_on = reads.build_token()?;
+            let mut record_with = |strategy| {
+                let counters = &counters.new_records;
+                let script =
+                    build_script(commit, tables, counters, (&runs, &events), &reads, strategy)?;
+                record_script(Script { based_on: based_on.clone(), ..script })
+            };
+            let mut result = record_with(UpdateStrategy::KeyOrder);
+            for strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
+                if result
+                    .as_ref()
+                    .is_err_and(|error| error.sqlite_code == Some(SQLITE_CONSTRAINT_UNIQUE))
+                {
+                    result = record_with(strategy);
                 }
             }
-            record_script(Script { based_on: reads.build_token()?, ..script })
-        };
-        let mut result = record_with(UpdateStrategy::KeyOrder);
-        for strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
-            if result.as_ref().is_err_and(|it| it.message.contains("UNIQUE constraint failed")) {
-                result = record_with(strategy);
-            }
-        }
-        result
+            result
+        });
+        Ok(DerivedChanges { keys, script })
     }
 
-    /// Returns the tables that have changed or that `runs` write, and the new rows of [`SEQUENCE_TABLE`].
-    fn list_written_tables(
-        self,
-        commit: &Commit,
-        runs: &[StatementRun],
-    ) -> Result<(Vec<WrittenTable>, Vec<Record>)> {
+    fn list_written_tables(self, commit: &Commit, runs: &[StatementRun]) -> Result<WrittenTables> {
         let Commit { replica, schema, .. } = *commit;
         let targets = runs.iter().filter(|run| run.lacks_events()).filter_map(|run| run.write);
         let names = runs.iter().flat_map(|run| &run.events).map(|event| &*event.table);
@@ -206,23 +244,22 @@ impl ChangedRecords {
                     || names.contains(name.as_str())
             })
             .collect();
-        check_autoincrement_counters(&changed_tables)?;
-        let (mut tables, mut counters) = (Vec::new(), Vec::new());
+        let mut written = WrittenTables::default();
         for (name, mut changes) in changed_tables {
-            if let Some(virtual_name) = schema.find_virtual_table(name) {
-                bail!(SqlError, "it changes the virtual table {virtual_name:?}");
-            }
             if name == SEQUENCE_TABLE {
-                counters = changes.new_records;
+                written.counters = changes;
                 continue;
             }
             let mut table = read_table(replica, name)?;
+            if schema.find_virtual_table(name).is_some() {
+                written.shadow_tables.push((table, changes));
+                continue;
+            }
             table.may_get_rowid_from_trigger = may_get_rowid_from_trigger(schema, &table);
-            commit.overrides.check_table(replica, name)?;
             add_default_values(replica, &table, &mut changes)?;
-            tables.push((table, changes));
+            written.ordinary_tables.push((table, changes));
         }
-        Ok((tables, counters))
+        Ok(written)
     }
 }
 

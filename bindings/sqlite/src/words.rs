@@ -26,7 +26,7 @@ pub fn split_words(sql: &str) -> Vec<(String, bool)> {
 }
 
 /// The words of some SQL in lowercase, which include the tables and columns that it names.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Names(BTreeSet<String>);
 
 impl Names {
@@ -37,8 +37,8 @@ impl Names {
         let get_text = |index: usize| words.get(index).map_or("", |word| &word.0);
         for (index, (text, _)) in words.iter().enumerate() {
             let [second_last, last] = [2, 1].map(|distance| get_text(index.wrapping_sub(distance)));
-            let is_operator =
-                text == "*" && !["", "select", "distinct", "all", ",", "."].contains(&last);
+            let is_operator = text == "*"
+                && !["", "select", "distinct", "all", "returning", ",", "."].contains(&last);
             if !is_operator && [second_last, last] != ["excluded", "."] {
                 self.add_name(text);
             }
@@ -60,6 +60,16 @@ impl Names {
         let mut names = Self::default();
         names.add_sql(sql);
         names
+    }
+
+    /// Returns the names of every column and of the rowid.
+    pub fn create_wildcard() -> Self {
+        Self::from_sql("*, rowid")
+    }
+
+    /// Returns whether [`Self::has_column`] holds for one of `other`.
+    pub fn has_column_of(&self, other: &Self) -> bool {
+        self.has_name("*") || !self.0.is_disjoint(&other.0)
     }
 
     pub fn has_name(&self, name: &str) -> bool {
@@ -131,25 +141,68 @@ pub fn has_subquery(sql: &str) -> bool {
     })
 }
 
-/// Returns the column in lowercase and the operand of each term `column = operand` that `condition`
-/// implies, where the operand is a literal or a parameter.
-pub fn list_equalities(condition: &str) -> Vec<(String, &str)> {
-    if !split_before(condition, &["or", "between", "case"]).1.is_empty() {
-        return Vec::new();
+/// Returns `keyword` and `content`, or nothing if `content` is empty.
+pub fn format_clause(keyword: &str, content: &str) -> String {
+    if content.trim().is_empty() { String::new() } else { format!(" {keyword} {}", content.trim()) }
+}
+
+/// Returns the words of `sql`, without each name of a schema or table that qualifies another name.
+pub fn remove_qualifiers(sql: &str) -> String {
+    let (mut text, mut end) = (String::new(), 0);
+    for (name, dot) in tokenize(sql).zip(tokenize(sql).skip(1)) {
+        if dot.text == "." && name.offset >= end {
+            text += &sql[end..name.offset];
+            end = dot.offset + 1;
+        }
     }
-    let parse_equality = |term| {
-        let (left, right) = split_before(term, &["="]);
-        let operand = right.trim_start_matches('=').trim();
-        let mut names = split_words(&left.to_ascii_lowercase());
-        let is_column = names.iter().skip(1).step_by(2).all(|(text, _)| text == ".");
-        let is_constant = operand.starts_with(|it: char| "?'".contains(it) || it.is_ascii_digit())
-            && split_words(operand).len() == 1;
-        Some((names.pop().filter(|_| is_column && is_constant)?.0, operand))
+    text + &sql[end..]
+}
+
+/// Returns terms whose conjunction is `condition`.
+pub fn list_conjuncts(condition: &str) -> Vec<&str> {
+    if let Some(content) =
+        strip_parentheses(condition).filter(|sql| !has_keyword(sql, &["select", "values"]))
+    {
+        return list_conjuncts(content);
+    }
+    let (mut terms, mut start, mut between_count) = (Vec::new(), 0, 0);
+    for token in iterate_outer_tokens(condition) {
+        match &*token.text.to_ascii_lowercase() {
+            "or" | "case" => return vec![condition.trim()],
+            "between" => between_count += 1,
+            "and" if between_count > 0 => between_count -= 1,
+            "and" => {
+                terms.extend(list_conjuncts(&condition[start..token.offset]));
+                start = token.offset + token.text.len();
+            }
+            _ => {}
+        }
+    }
+    terms.extend(if start == 0 {
+        vec![condition.trim()]
+    } else {
+        list_conjuncts(&condition[start..])
+    });
+    terms
+}
+
+/// Splits `term` if it is `column = operand`, where the operand is a literal or a parameter.
+pub fn parse_equality(term: &str) -> Option<(&str, &str)> {
+    let (column, rest) = split_before(term, &["="]);
+    let (operand, words) = (rest.trim_start_matches('=').trim(), split_words(column));
+    let is_column =
+        words.len() % 2 == 1 && words.iter().skip(1).step_by(2).all(|(text, _)| text == ".");
+    let is_constant = operand
+        .starts_with(|first: char| "?'".contains(first) || first.is_ascii_digit())
+        && split_words(operand).len() == 1;
+    (is_column && is_constant).then_some((column.trim(), operand))
+}
+
+/// Returns the column in lowercase and the operand of each such equality that `condition` implies.
+pub fn list_equalities(condition: &str) -> Vec<(String, &str)> {
+    let parse_term = |term| {
+        let (column, operand) = parse_equality(term)?;
+        Some((split_words(&column.to_ascii_lowercase()).pop()?.0, operand))
     };
-    let parse_term = |term| match strip_parentheses(term) {
-        Some(content) if has_keyword(content, &["select"]) => Vec::new(),
-        Some(content) => list_equalities(content),
-        None => Vec::from_iter(parse_equality(term)),
-    };
-    split_list(condition, "and").into_iter().flat_map(parse_term).collect()
+    list_conjuncts(condition).into_iter().filter_map(parse_term).collect()
 }

@@ -20,7 +20,10 @@ pub struct WriteStatement<'a> {
     pub verb: Verb,
     pub table: String,
     pub schema: Option<String>,
+    /// Whether it is an INSERT with `may_replace`.
     pub is_replace: bool,
+    /// Whether it has OR REPLACE, or is a REPLACE.
+    pub may_replace: bool,
     /// Whether it has OR IGNORE.
     pub is_ignoring: bool,
     /// With its keyword.
@@ -86,13 +89,13 @@ impl<'a> WriteStatement<'a> {
             "delete" => statement.verb = Verb::Delete,
             "into" => {
                 statement.with_clause = &sql[..tokenize(with_clause).last()?.offset];
-                statement.is_replace = true;
+                (statement.is_replace, statement.may_replace) = (true, true);
             }
             _ => {}
         }
         if let Some(clause) = strip_keyword(rest, "or") {
-            statement.is_replace =
-                keyword == "insert" && strip_keyword(clause, "replace").is_some();
+            statement.may_replace = strip_keyword(clause, "replace").is_some();
+            statement.is_replace = keyword == "insert" && statement.may_replace;
             statement.is_ignoring = strip_keyword(clause, "ignore").is_some();
             rest = strip_keyword(clause, tokenize(clause).next()?.text)?;
         }

@@ -18,6 +18,7 @@ EDIT_NOTE = "UPDATE note SET body = 'mine' WHERE id = 12"
 CANCEL_JOB = "UPDATE job SET status = 'cancelled' WHERE id = 101"
 RENAME_JOB = "UPDATE job SET title = 'valve' WHERE id = 101"
 RENAME_OTHER_JOB = "UPDATE job SET title = 'valve' WHERE id = 102"
+ENLARGE_JOB = "UPDATE job SET title = zeroblob(900000) WHERE id = 102"
 PAINT_TAG = "UPDATE tag SET color = 'green' WHERE name = 'x'"
 RESIZE_TAG = "UPDATE tag SET size = 9 WHERE name = 'x'"
 AUDIT_SQL = """CREATE TABLE audit (job_id PRIMARY KEY, count) {};
@@ -142,7 +143,7 @@ class CommitReadTest(OfflineTest):
             (
                 "INSERT OR IGNORE INTO tag (name) VALUES ('x'), ('z')",
                 "DELETE FROM tag WHERE name = 'x'",
-                "DELETE FROM tag WHERE name = 'y'",
+                RESIZE_TAG,
             ),
         ]:
             self.assert_read([sql], related, unrelated)
@@ -155,19 +156,32 @@ class CommitReadTest(OfflineTest):
         steps: list[Step] = ["INSERT INTO note (job_id) VALUES (101)"]
         self.assert_read(steps, CANCEL_JOB, RENAME_JOB, schema=schema)
 
+    def test_unfinished_scan_is_checked_by_its_ranges(self) -> None:
+        for rowid, expected in ((2, [{"id": 2}]), (5000, [])):
+            self.volume = Volume(f"partly-read-table-{rowid}")
+            connection = self.volume.connect("tablet")
+            sql = "UPDATE job SET counter = 1 WHERE id = 1"
+            connection.executescript(
+                f"BEGIN; {sql}; ROLLBACK; SELECT lazypage_set_offline(1); BEGIN"
+            )
+            connection.execute("SELECT counter FROM job").close()
+            connection.execute(sql)
+            connection.commit()
+            self.overtake_commits(connection, f"UPDATE job SET counter = 2 WHERE id = {rowid}")
+            self.assertEqual([row["key"] for row in self.list_rows(connection)], expected)
+            self.resolve_all(connection)
+            self.assert_rows("SELECT counter FROM job WHERE counter", [[1], [2]])
+
     def test_read_that_cannot_be_compared_is_listed(self) -> None:
-        self.volume = Volume("partly-read-table")
+        self.volume = Volume("missing-overflow-page", f"{SCHEMA} {ENLARGE_JOB}")
         connection = self.volume.connect("tablet")
-        sql = "UPDATE job SET counter = 1 WHERE id = 1"
-        connection.executescript(f"BEGIN; {sql}; ROLLBACK; SELECT lazypage_set_offline(1); BEGIN")
-        connection.execute("SELECT counter FROM job").close()
-        connection.execute(sql)
-        connection.commit()
-        self.overtake_commits(connection, "UPDATE job SET counter = 2 WHERE id = 2")
+        sql = f"BEGIN; SELECT title FROM job WHERE random() NOT NULL LIMIT 1; {EDIT_NOTE}"
+        connection.executescript(f"{sql}; ROLLBACK; SELECT lazypage_set_offline(1); {sql}; COMMIT")
+        self.overtake_commits(connection, PAINT_TAG)
         (row,) = self.list_rows(connection)
         self.assertEqual((row["table"], row["cause"], row["columns"]), ("job", "read", []))
         self.resolve_all(connection)
-        self.assert_rows("SELECT counter FROM job WHERE id < 3", [[1], [2]])
+        self.assert_rows("SELECT body FROM note", [["a"], ["mine"]])
 
     def test_read_of_a_renumbered_row_is_no_conflict(self) -> None:
         steps: list[Step] = [

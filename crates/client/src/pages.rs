@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{Access, PageIndex, Result, bail, script::Script};
+use lazypage_core::{
+    Access, PageIndex, Result, bail,
+    script::{KeyList, Script},
+};
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
@@ -22,6 +25,7 @@ pub struct PageTransaction {
     recorded_script: Option<Script>,
     /// See [`Self::set_source_script`].
     source_script: Option<Script>,
+    keys: KeyList,
     reader: PageReader,
     changes: Overlay,
     start_statistics: Statistics,
@@ -61,6 +65,7 @@ impl Replica {
             user_version: None,
             recorded_script: None,
             source_script: None,
+            keys: KeyList::default(),
             reader,
             changes,
             start_statistics,
@@ -147,6 +152,11 @@ impl PageTransaction {
         self.user_version = user_version;
     }
 
+    /// States the keys that the written pages change. Without them, every table counts as rewritten.
+    pub fn set_keys(&mut self, keys: KeyList) {
+        self.keys = keys;
+    }
+
     /// Runs `script` on the transaction's snapshot without its written pages, and returns its
     /// recording. It fetches the pages that this needs. The read token of `script` is not checked.
     #[cfg(feature = "sql")]
@@ -229,6 +239,7 @@ impl PageTransaction {
         let _writer = engine.acquire_writer()?;
         let mut pages = self.reader.build_page_write(&self.changes)?;
         pages.user_version = self.user_version;
+        pages.keys = std::mem::take(&mut self.keys);
         let reference = engine.create_reference(options);
         let digest = pages.compute_digest(self.requested_page_count);
         let is_online = !engine.lock().is_offline;

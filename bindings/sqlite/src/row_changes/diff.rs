@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::Value;
-use lazypage_core::{Error, PageIndex, PageSet, Result, error};
+use lazypage_core::{PageIndex, PageSet, Result};
 use lazypage_vfs::DirtyPages;
 
-use super::format::{Cell, Header, PageNumber, TreePage, read_u32};
+use super::format::{Cell, Header, PageNumber, TreePage, describe_malformed_page, read_u32};
 
 /// One version of a row.
 #[derive(Clone, Debug)]
@@ -47,10 +47,6 @@ pub struct Comparison<'a> {
     /// Dirty pages of the base whose role has not been found yet.
     unexplained_indexes: PageSet,
     pub has_changed_schema: bool,
-}
-
-fn describe_malformed_page(number: PageNumber) -> Error {
-    error!(Corrupt, "SQLite's page {number} is malformed")
 }
 
 impl<'a> Comparison<'a> {
@@ -174,13 +170,10 @@ impl<'a> Comparison<'a> {
         Ok(pages)
     }
 
-    fn count_overflow_pages(&self, cell: &Cell) -> usize {
-        (cell.payload_bytes - cell.local_payload.len()).div_ceil(self.header.usable_bytes - 4)
-    }
-
     fn has_dirty_overflow_page(&mut self, cell: &Cell) -> Result<bool> {
         let mut number = cell.first_overflow_page.unwrap_or(0);
-        let page_count = self.count_overflow_pages(cell).min(self.pages.base_page_count as usize);
+        let page_count =
+            self.header.count_overflow_pages(cell).min(self.pages.base_page_count as usize);
         for _ in 0..page_count {
             if self.dirty_indexes.contains(number.wrapping_sub(1)) {
                 return Ok(true);
@@ -195,20 +188,11 @@ impl<'a> Comparison<'a> {
     }
 
     fn read_record(&mut self, cell: &Cell, version: Version) -> Result<Record> {
-        let mut payload = cell.local_payload.clone();
-        let mut number = cell.first_overflow_page.unwrap_or(0);
-        let mut chain = BTreeSet::new();
-        for _ in 0..self.count_overflow_pages(cell) {
-            if !chain.insert(number) {
-                return Err(describe_malformed_page(number));
-            }
-            let page = self.read_page(number, version)?;
-            self.unexplained_indexes.remove(number - 1);
-            payload.extend(&page[4..self.header.usable_bytes]);
-            number = read_u32(&page, 0).unwrap_or(0);
-        }
-        let values = self.header.decode_record(&payload);
-        let values = values.ok_or_else(|| error!(Corrupt, "a changed row is malformed"))?;
+        let header = self.header;
+        let values = header.read_values(cell, |number| {
+            self.unexplained_indexes.remove(number.wrapping_sub(1));
+            self.read_page(number, version)
+        })?;
         Ok(Record { rowid: cell.rowid, values })
     }
 }

@@ -12,7 +12,9 @@ use lazypage_core::script::RowChangeKind;
 use super::diff::Record;
 use super::rowids::supplies_rowid;
 use super::table::Table;
+use crate::bound_sql::Parameter;
 use crate::row_log::{LoggedStatement, TransactionLog};
+use crate::words::{list_equalities, split_words};
 use crate::write_statement::{Verb, WriteStatement};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +22,12 @@ pub enum RowKey {
     Rowid(i64),
     /// The second part of [`Table::format_key`].
     Primary(Vec<String>),
+}
+
+impl RowKey {
+    pub fn get_rowid(&self) -> Option<i64> {
+        if let Self::Rowid(rowid) = self { Some(*rowid) } else { None }
+    }
 }
 
 /// One change of one row, from the update hook or from a replay.
@@ -95,6 +103,32 @@ impl<'a> StatementRun<'a> {
         })
     }
 
+    /// Returns whether it may have given a row of `table`, its target, another key.
+    pub fn may_move_rows(&self, table: &Table) -> bool {
+        let Some(write) = self.write else { return false };
+        let (text, equalities) = (&self.logged.text, list_equalities(write.condition));
+        let keeps_value = |name: &str, expression: &str| {
+            let value = text.evaluate_constant(expression);
+            let mut terms = equalities.iter().filter(|(column, _)| column == name);
+            matches!(&split_words(expression)[..], [(word, _)] if word.eq_ignore_ascii_case(name))
+                || (value != Parameter::Unknown
+                    && terms.any(|term| text.evaluate_constant(term.1) == value))
+                || expression.eq_ignore_ascii_case(&format!("excluded.{name}"))
+                    && table.is_rowid(name)
+        };
+        let is_key = |name: &str| match table.get_rowid_name() {
+            Some(_) => table.is_rowid(name),
+            None => table
+                .columns
+                .iter()
+                .any(|column| column.is_in_primary_key && column.name.eq_ignore_ascii_case(name)),
+        };
+        write
+            .assignments
+            .iter()
+            .any(|(name, expression)| is_key(name) && !keeps_value(name, expression))
+    }
+
     /// See [`supplies_rowid`].
     pub fn supplies_rowid(&self, table: &Table) -> Option<bool> {
         supplies_rowid(self.write?, &self.logged.text, table)
@@ -130,6 +164,16 @@ impl<'a> RowEvents<'a> {
     /// For a key that exists before and after the transaction: returns whether it is another row.
     pub fn is_reused(&self, is_key_assigned: bool) -> bool {
         self.is_inserted || (self.is_deleted && is_key_assigned)
+    }
+
+    pub fn may_be_inserted(&self) -> bool {
+        self.is_inserted || self.is_replaced || self.may_be_replaced
+    }
+
+    /// For such a key: returns whether SQLite has chosen it again, or an UPDATE has moved a row to it.
+    pub fn is_other_row(&self, table: &Table) -> bool {
+        (self.has_assigned_rowid && table.get_rowid_name().is_some())
+            || self.updates.iter().any(|run| run.may_move_rows(table))
     }
 
     /// Returns whether the row can only exist because its DELETE was rolled back.

@@ -1,8 +1,11 @@
 //! Parses b-tree pages and records, as in <https://sqlite.org/fileformat2.html>.
 //!
-//! Every function returns `None` for malformed input.
+//! Every function returns `None` or an error for malformed input.
+
+use std::collections::BTreeSet;
 
 use lazypage_client::Value;
+use lazypage_core::{Error, Result, error};
 
 pub const HEADER_BYTES: usize = 100;
 const INTERIOR_INDEX_PAGE: u8 = 2;
@@ -12,6 +15,10 @@ const LEAF_TABLE_PAGE: u8 = 13;
 
 /// SQLite's page number, which starts at 1.
 pub type PageNumber = u32;
+
+pub fn describe_malformed_page(number: PageNumber) -> Error {
+    error!(Corrupt, "SQLite's page {number} is malformed")
+}
 
 pub fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
@@ -64,8 +71,31 @@ impl Header {
         self.is_auto_vacuum && number % interval == 2
     }
 
-    /// Returns the values of a record.
-    pub fn decode_record(&self, payload: &[u8]) -> Option<Vec<Value>> {
+    pub fn count_overflow_pages(&self, cell: &Cell) -> usize {
+        (cell.payload_bytes - cell.local_payload.len()).div_ceil(self.usable_bytes - 4)
+    }
+
+    /// Returns the values of the record in `cell`. `read_page` supplies its overflow pages.
+    pub fn read_values(
+        &self,
+        cell: &Cell,
+        mut read_page: impl FnMut(PageNumber) -> Result<Vec<u8>>,
+    ) -> Result<Vec<Value>> {
+        let mut payload = cell.local_payload.clone();
+        let mut number = cell.first_overflow_page.unwrap_or(0);
+        let mut chain = BTreeSet::new();
+        for _ in 0..self.count_overflow_pages(cell) {
+            if !chain.insert(number) {
+                return Err(describe_malformed_page(number));
+            }
+            let page = read_page(number)?;
+            payload.extend(&page[4..self.usable_bytes]);
+            number = read_u32(&page, 0).unwrap_or(0);
+        }
+        self.decode_record(&payload).ok_or_else(|| error!(Corrupt, "a record is malformed"))
+    }
+
+    fn decode_record(&self, payload: &[u8]) -> Option<Vec<Value>> {
         let mut types = payload;
         let mut body = payload.get(usize::try_from(take_varint(&mut types)?).ok()?..)?;
         types = types.get(..types.len().checked_sub(body.len())?)?;
@@ -109,7 +139,7 @@ impl Header {
 }
 
 /// A row or an index entry, without the content of its overflow pages.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cell {
     /// Absent in an index and in a WITHOUT ROWID table.
     pub rowid: Option<i64>,
@@ -137,10 +167,13 @@ impl TreePage {
         matches!(self.get_kind(), LEAF_INDEX_PAGE | LEAF_TABLE_PAGE)
     }
 
+    pub fn count_cells(&self) -> usize {
+        read_u16(&self.content, self.header_offset + 3).unwrap_or(0)
+    }
+
     fn iterate_cells(&self) -> impl Iterator<Item = Option<&[u8]>> {
         let pointer_offset = self.header_offset + if self.is_leaf() { 8 } else { 12 };
-        let cell_count = read_u16(&self.content, self.header_offset + 3).unwrap_or(0);
-        (0..cell_count).map(move |index| {
+        (0..self.count_cells()).map(move |index| {
             self.content.get(read_u16(&self.content, pointer_offset + 2 * index)?..)
         })
     }
@@ -153,6 +186,18 @@ impl TreePage {
                 self.iterate_cells().map(|cell| read_u32(cell?, 0)).chain([last_child]).collect()
             }
             _ => None,
+        }
+    }
+
+    /// Returns the keys between the children of an interior page.
+    pub fn list_dividers(&self, header: &Header) -> Option<Vec<Cell>> {
+        let parse_cell = |cell: Option<&[u8]>| {
+            let rowid = take_varint(&mut cell?.get(4..)?)?.cast_signed();
+            Some(Cell { rowid: Some(rowid), ..Cell::default() })
+        };
+        match self.get_kind() {
+            INTERIOR_TABLE_PAGE => self.iterate_cells().map(parse_cell).collect(),
+            _ => self.list_cells(header),
         }
     }
 

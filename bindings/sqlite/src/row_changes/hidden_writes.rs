@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 
 use super::events::StatementRun;
-use super::reads::read_target;
 use super::triggers::split_trigger;
 use super::{Commit, WrittenTable};
 use crate::words::Names;
@@ -32,7 +31,7 @@ fn are_all_writes_visible(
                 commit.log.statements.iter().filter(|it| it.is_outer_write).count() == 1;
             if only_adds_rows
                 && is_only_write
-                && read_target(commit, &table.name).is_ok_and(|it| !it.may_replace_rows)
+                && commit.load_target(&table.name).is_ok_and(|it| !it.may_replace_rows)
             {
                 return true;
             }
@@ -52,13 +51,20 @@ fn are_all_writes_visible(
     changed_records.count() == row_count
 }
 
-/// Returns the name of each table that may have such a write, with the columns of that write.
-pub fn list_hidden_writes<'a>(
+/// A statement that may have written such a row.
+pub struct HiddenWrite<'a, 'b> {
+    pub table_name: &'a str,
+    pub run: &'b StatementRun<'b>,
+    /// Includes the columns that it has read or assigned.
+    pub columns: Names,
+}
+
+pub fn list_hidden_writes<'a, 'b>(
     commit: &Commit<'a>,
-    runs: &[StatementRun],
+    runs: &'b [StatementRun<'b>],
     tables: &[WrittenTable],
-) -> BTreeMap<&'a str, Names> {
-    let mut columns = BTreeMap::<_, Names>::new();
+) -> Vec<HiddenWrite<'a, 'b>> {
+    let mut writes = Vec::new();
     for table in tables {
         let Some(name) = commit.schema.find_table(&table.0.name) else { continue };
         let stores_rows = |run: &&StatementRun| {
@@ -76,9 +82,9 @@ pub fn list_hidden_writes<'a>(
                 let is_whole_row =
                     write.is_replace || (write.verb == Verb::Insert && has_hidden_row);
                 let sql = if is_whole_row { "*" } else { &run.logged.text.sql };
-                columns.entry(name).or_default().add_sql(sql);
+                writes.push(HiddenWrite { table_name: name, run, columns: Names::from_sql(sql) });
             }
         }
     }
-    columns
+    writes
 }

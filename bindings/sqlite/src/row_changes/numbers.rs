@@ -49,8 +49,9 @@ pub fn add_named_integers(script: &mut Script, runs: &[StatementRun]) {
         let clauses =
             run.write.map(|it| [it.with_clause, it.joined_tables, it.condition].join(" "));
         let sql = clauses.as_deref().unwrap_or(&text.sql);
-        let Statement { sql, parameters, .. } =
-            text.bind_parameters(sql, |it| Some(it.get_exact_value().into())).unwrap_or_default();
+        let Statement { sql, parameters, .. } = text
+            .bind_parameters(sql, |parameter| Some(parameter.restore_value([].iter()).into()))
+            .unwrap_or_default();
         integers
             .extend(parameters.iter().flat_map(list_integers).chain(list_literal_integers(&sql)));
     }

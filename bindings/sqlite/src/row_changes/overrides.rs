@@ -7,7 +7,7 @@ use lazypage_core::{Result, bail};
 
 use crate::host_connection::HostConnection;
 use crate::math::is_math_function;
-use crate::words::split_words;
+use crate::words::{Names, split_words};
 
 /// The definitions of the table `?1` that store the result of an expression.
 const DEFINITIONS_SQL: &str = "
@@ -16,22 +16,43 @@ const DEFINITIONS_SQL: &str = "
         WHEN 'index' THEN sql LIKE '%WHERE%' OR -2 IN (SELECT cid FROM pragma_index_xinfo(item.name))
     END";
 
+/// SQLite's full-text modules register these as an application would. Each can also name a column.
+const MODULE_FUNCTIONS: [&str; 5] = ["highlight", "match", "offsets", "optimize", "snippet"];
+
 /// The built-in functions that a connection has replaced.
 pub struct Overrides {
     connection: HostConnection,
     /// Whether the replacement of `like` is that of a pragma, which a script runs with too.
     has_like_pragma: bool,
     names: OnceCell<Result<Vec<String>>>,
+    /// The name of each function of the connection, "1" if it is built in, its type and its encoding.
+    functions: OnceCell<Result<Vec<[String; 4]>>>,
 }
 
 impl Overrides {
     pub fn new(connection: HostConnection, has_like_pragma: bool) -> Self {
-        Self { connection, has_like_pragma, names: OnceCell::new() }
+        Self { connection, has_like_pragma, names: OnceCell::new(), functions: OnceCell::new() }
+    }
+
+    fn list_functions(&self) -> Result<&[[String; 4]]> {
+        let query_functions = || {
+            let mut functions = self.connection.query_rows("PRAGMA function_list")?;
+            functions.retain(|[name, _, _, encoding]| !is_math_function(name, encoding));
+            Ok(functions)
+        };
+        self.functions.get_or_init(query_functions).as_deref().map_err(Clone::clone)
+    }
+
+    /// Returns whether SQL with `names` may call a function that is not built in.
+    pub fn may_call_application(&self, names: &Names) -> bool {
+        let is_called = |[name, flag, ..]: &[String; 4]| {
+            flag == "0" && names.has_name(name) && !MODULE_FUNCTIONS.contains(&&**name)
+        };
+        self.list_functions().map_or(true, |functions| functions.iter().any(is_called))
     }
 
     fn list_names(&self) -> Result<Vec<String>> {
-        let mut functions = self.connection.query_rows("PRAGMA function_list")?;
-        functions.retain(|[name, _, _, encoding]| !is_math_function(name, encoding));
+        let functions = self.list_functions()?;
         let iterate_names = |is_builtin: &'static str| {
             functions.iter().filter(move |[_, flag, ..]| flag == is_builtin).map(|[name, ..]| name)
         };

@@ -19,11 +19,13 @@ use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::numbers::{convert_to_integer, list_integers, list_literal_integers};
 use super::position::Position;
 use super::read_table;
-use super::reads::READ_MARK;
 use super::rowids::{COUNTER_GUARD_SQL, read_counter, read_last_rowid};
 use super::slots::{Slot, list_slots};
 use super::table::{ASSIGNED_ROWID_MARK, Table, quote_name};
 use crate::words::{has_keyword, split_before};
+
+/// Ends a query of the application among the statements that release 0.3.0 has derived.
+const READ_MARK: &str = " /* read */";
 
 /// A table's name in lowercase, and a rowid.
 type Row = (String, i64);

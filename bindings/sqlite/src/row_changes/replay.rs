@@ -11,11 +11,9 @@ use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Setting};
 use super::Commit;
 use super::diff::TreeChanges;
 use super::events::{Event, RowKey, StatementRun};
-use super::queries::format_clause;
-use super::reads::read_target;
 use super::table::{Table, quote_name};
-use crate::bound_sql::Parameter;
-use crate::words::{Names, has_keyword};
+use crate::bound_sql::{Parameter, get_text_bytes};
+use crate::words::{Names, format_clause, has_keyword};
 use crate::write_statement::{Verb, WriteStatement};
 
 /// A recording lists no more row changes.
@@ -79,7 +77,7 @@ fn has_inexact_selection(run: &StatementRun, tables: &[(Table, TreeChanges)]) ->
     clauses.extend([write.with_clause, write.joined_tables, write.condition, write.limit_clause]);
     clauses
         .iter()
-        .any(|sql| run.logged.text.bind_parameters(sql, Parameter::get_key_value).is_none())
+        .any(|sql| run.logged.text.bind_parameters(sql, Parameter::get_exact_value).is_none())
 }
 
 /// Replaces or completes the events of `run` from `changes`, its recording, if that has as many rows.
@@ -139,7 +137,7 @@ fn build_identity_update(
 ) -> Option<String> {
     let (table, _) = tables.iter().find(|it| it.0.name.eq_ignore_ascii_case(&write.table))?;
     let key_names = Names::from_sql(&table.list_quoted_key_names().join(", "));
-    let unique_keys = read_target(commit, &table.name).ok()?.unique_keys;
+    let unique_keys = &commit.load_target(&table.name).ok()?.unique_keys;
     let is_used = |column: &str| {
         key_names.has_name(column)
             || unique_keys.iter().flatten().any(|(name, _)| name.is_empty() || name == column)
@@ -151,9 +149,8 @@ fn build_identity_update(
                 .any(|it| commit.schema.resolve_names(&it.1).0.has_column(column))
             || all_writes.iter().any(|it| depends_on_column(commit, it, &table.name, column))
     };
-    let has_generated_column = table.all_names.len() > table.columns.len();
     if write.verb != Verb::Update
-        || has_generated_column
+        || table.has_generated_column()
         || write.assignments.iter().any(|it| is_used(&it.0))
     {
         return None;
@@ -207,6 +204,10 @@ pub fn add_replayed_events(
                 stored_values.range(&prefix[..]..).take_while(|it| it.0.starts_with(prefix));
             parameter.restore_value(entries.map(|(_, value)| *value))
         }
+        Parameter::TextUntilNul(text) => {
+            let values = stored_values.range(get_text_bytes(text)?..).map(|(_, value)| *value);
+            parameter.restore_value(values.take_while(|value| parameter.matches_value(value)))
+        }
         _ => parameter.restore_value(std::iter::empty()),
     };
     let build_statement = |run: &StatementRun, replacements: &BTreeMap<&str, String>| {
@@ -221,7 +222,11 @@ pub fn add_replayed_events(
     let record_runs = |replacements: &BTreeMap<&str, String>| {
         let statements =
             runs.iter().map(|run| build_statement(run, replacements)).collect::<Option<_>>()?;
-        commit.base.record_script(&Script { statements, settings, ..Script::default() }).ok()
+        commit
+            .base
+            .borrow()
+            .record_script(&Script { statements, settings, ..Script::default() })
+            .ok()
     };
     // A value may need a function of the application, or a parameter that is not known.
     let record_without_values = || {

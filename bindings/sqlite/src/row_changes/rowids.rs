@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail};
 
-use super::Commit;
 use super::deltas::RowDeltas;
 use super::diff::{Record, TreeChanges};
 use super::events::{EventsByRow, RowKey};
 use super::schema::Schema;
 use super::table::{Table, quote_name};
 use super::triggers::split_trigger;
+use super::{Commit, WrittenTable};
 use crate::bound_sql::{BoundSql, Parameter};
 use crate::words::{has_keyword, split_before, split_list, strip_keyword};
 use crate::write_statement::{Verb, WriteStatement};
@@ -64,7 +64,9 @@ pub fn build_counter_guard(
 /// only a run shows that.
 pub fn supplies_rowid(write: &WriteStatement, text: &BoundSql, table: &Table) -> Option<bool> {
     let key = table.columns.iter().enumerate().find(|(_, column)| column.field_index.is_none());
-    let Some(position) = key.and_then(|(index, it)| write.find_position(index, &it.name)) else {
+    let position = key.and_then(|(index, column)| write.find_position(index, &column.name));
+    let find_rowid_name = || write.inserted_columns.iter().position(|name| table.is_rowid(name));
+    let Some(position) = position.or_else(find_rowid_name) else {
         return Some(false);
     };
     let list_result_columns = || {
@@ -122,9 +124,10 @@ pub fn find_assigned_rowids(
 }
 
 /// Checks that the script's inserts reproduce the changes of `sqlite_sequence`.
-pub fn check_autoincrement_counters(tables: &[(&String, TreeChanges)]) -> Result<()> {
-    let find_changes = |name: &str| tables.iter().find(|table| table.0 == name).map(|it| &it.1);
-    let Some(counters) = find_changes(SEQUENCE_TABLE) else { return Ok(()) };
+pub fn check_autoincrement_counters(tables: &[WrittenTable], counters: &TreeChanges) -> Result<()> {
+    let find_changes = |name: &str| {
+        tables.iter().find(|(table, _)| table.name == name).map(|(_, changes)| changes)
+    };
     let is_inserted_rowid = |counter: &Record| match &counter.values[..] {
         [Value::Text(name), Value::Integer(rowid)] => find_changes(name)
             .is_some_and(|it| it.new_records.iter().any(|row| row.rowid == Some(*rowid))),

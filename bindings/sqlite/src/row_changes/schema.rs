@@ -17,11 +17,17 @@ const SCHEMA_SQL: &str = "
     UNION ALL SELECT type, tbl_name, rootpage, iif(ifnull(rootpage, 0) = 0, sql, NULL), name
     FROM sqlite_schema";
 
+pub struct Index {
+    pub name: String,
+    pub table_name: String,
+    pub root: u32,
+}
+
 #[derive(Default)]
 pub struct Schema {
     pub table_names: Vec<String>,
     pub table_roots: Vec<u32>,
-    pub index_roots: Vec<u32>,
+    pub indexes: Vec<Index>,
     /// The name of each virtual table, and whether its module is one of SQLite's own.
     virtual_tables: Vec<(String, bool)>,
     /// The name and the SQL of each view.
@@ -61,7 +67,13 @@ impl Schema {
                         schema.trigger_names.push(own_name.clone());
                     }
                 }
-                ("index", Value::Integer(root)) => schema.index_roots.push(*root as u32),
+                ("index", Value::Integer(root @ 1..)) => {
+                    let Value::Text(own_name) = own_name else {
+                        bail!(Corrupt, "sqlite_schema has the malformed row {row:?}");
+                    };
+                    let (name, table_name) = (own_name.clone(), name.clone());
+                    schema.indexes.push(Index { name, table_name, root: *root as u32 });
+                }
                 (_, Value::Integer(root @ 1..)) => {
                     schema.table_names.push(name.clone());
                     schema.table_roots.push(*root as u32);
@@ -85,10 +97,34 @@ impl Schema {
         (!is_builtin || has_keyword(suffix, &SHADOW_SUFFIXES)).then_some(name)
     }
 
-    /// Iterates over the tables in which the virtual table `name` may keep its data.
-    pub fn iterate_shadow_tables(&self, name: &str) -> impl Iterator<Item = &str> {
-        (self.table_names.iter().map(String::as_str))
-            .filter(move |table| self.find_virtual_table(table).is_some_and(|it| it == name))
+    /// Iterates over SQLite's own tables and the shadow tables that SQL with `names` can read, except
+    /// for the schema.
+    pub fn iterate_internal_tables(&self, names: &Names) -> impl Iterator<Item = &str> {
+        self.table_names.iter().skip(1).map(String::as_str).filter(|name| {
+            (names.has_name(name) && self.is_internal_table(name))
+                || self.find_virtual_table(name).is_some_and(|owner| names.has_name(owner))
+        })
+    }
+
+    /// Iterates over the name and the SQL of each view among `names`.
+    pub fn iterate_views(&self, names: &Names) -> impl Iterator<Item = (&str, &str)> {
+        self.views
+            .iter()
+            .filter(|(name, _)| names.has_name(name))
+            .map(|(name, sql)| (&**name, &**sql))
+    }
+
+    /// Iterates over the b-trees whose roots are in `pages`, each as its table and its root's index.
+    pub fn iterate_accessed_trees(&self, pages: &PageSet) -> impl Iterator<Item = (&str, u32)> {
+        let indexes = self.indexes.iter().map(|index| (&index.table_name, &index.root));
+        let trees = self.table_names.iter().zip(&self.table_roots).chain(indexes);
+        trees.map(|(name, root)| (&**name, root - 1)).filter(|(_, index)| pages.contains(*index))
+    }
+
+    /// `name` is a result of [`Self::find_table`].
+    pub fn get_table_root(&self, name: &str) -> u32 {
+        let index = self.table_names.iter().position(|other| other == name);
+        self.table_roots[index.expect("the schema has the table")]
     }
 
     fn is_internal_table(&self, name: &str) -> bool {

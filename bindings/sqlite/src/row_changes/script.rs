@@ -15,62 +15,14 @@ use super::groups::assign_roles;
 use super::numbers::add_named_integers;
 use super::orphans::WrittenRows;
 use super::position::Position;
-use super::reads::{Reads, may_have_fired_temporary_trigger};
+use super::reads::Reads;
 use super::rowids::{build_counter_guard, find_assigned_rowids};
 use super::table::{ASSIGNED_ROWID_MARK, RowStatements};
 use super::triggers::{
-    build_trigger_guard, get_keyword, is_fired_by, iterate_change_kinds, split_trigger,
+    build_trigger_guard, get_keyword, iterate_change_kinds, may_have_fired_temporary_trigger,
 };
 use super::unique_values::{UpdateStrategy, build_temporary_records, sort_by_last_event};
 use super::{Commit, WrittenTable};
-use crate::write_statement::WriteStatement;
-
-/// Adds the reads of the triggers that `changes` or `runs` may have fired, also through other triggers.
-fn add_trigger_reads(
-    commit: &Commit,
-    changes: &[(&str, &'static str)],
-    runs: &[StatementRun],
-    reads: &mut Reads,
-) -> Result<()> {
-    let events =
-        runs.iter().flat_map(|run| &run.events).map(|it| (&*it.table, get_keyword(it.kind)));
-    let writes = runs.iter().filter_map(|run| run.write).flat_map(iterate_change_kinds);
-    let changes = BTreeSet::from_iter(changes.iter().copied().chain(events).chain(writes));
-    let mut changes = Vec::from_iter(changes.into_iter().map(|it| (it.0.to_owned(), it.1)));
-    let (mut others, mut fired, mut targets) =
-        (Vec::from_iter(&commit.schema.triggers), Vec::new(), Vec::new());
-    while let Some((name, keyword)) = changes.pop() {
-        for (table, sql) in others
-            .extract_if(.., |it| it.0.eq_ignore_ascii_case(&name) && is_fired_by(&it.1, keyword))
-        {
-            let (names, statements) = split_trigger(sql);
-            for write in statements.iter().filter_map(|sql| WriteStatement::parse(sql)) {
-                changes.extend(iterate_change_kinds(&write).map(|it| (it.0.to_owned(), it.1)));
-                reads.observe_write(&write);
-                targets.push((write.table, table, keyword));
-            }
-            fired.push((table, names, statements));
-        }
-    }
-    let count_events = |table: &str, keyword: Option<&str>| {
-        let events = runs.iter().flat_map(|run| run.events.iter().map(move |it| (run, it)));
-        let events = events.filter(|(_, it)| it.table.eq_ignore_ascii_case(table));
-        events
-            .filter(|(run, it)| {
-                keyword.map_or_else(
-                    || !run.has_target(table),
-                    |keyword| keyword == get_keyword(it.kind),
-                )
-            })
-            .count()
-    };
-    let has_matched = |target: &str| {
-        let sources = targets.iter().filter(|it| it.0 == target);
-        let run_counts = Vec::from_iter(sources.map(|it| count_events(it.1, Some(it.2))));
-        !run_counts.contains(&0) && count_events(target, None) == run_counts.iter().sum::<usize>()
-    };
-    fired.iter().try_for_each(|it| reads.add_trigger(it.0, &it.1, &it.2, has_matched))
-}
 
 /// Returns the kinds of the changes of each row that may have had several, which its net change hides.
 fn list_merged_change_kinds<'a>(runs: &'a [StatementRun]) -> Vec<(&'a str, &'static str)> {
@@ -93,13 +45,13 @@ fn list_merged_change_kinds<'a>(runs: &'a [StatementRun]) -> Vec<(&'a str, &'sta
     Vec::from_iter(BTreeSet::from_iter(kinds))
 }
 
-/// Returns the script without the queries of `reads`, to which it adds those of triggers.
+/// Returns the script without its read token.
 pub fn build_script(
     commit: &Commit,
     tables: &[WrittenTable],
     counters: &[Record],
     (runs, events): (&[StatementRun], &EventsByRow),
-    reads: &mut Reads,
+    reads: &Reads,
     strategy: UpdateStrategy,
 ) -> Result<Script> {
     let Commit { replica, log, .. } = *commit;
@@ -132,7 +84,6 @@ pub fn build_script(
     // A new trigger must not see a temporary value.
     merged_kinds.extend(temporary_records.keys().map(|name| (*name, "UPDATE")));
     change_kinds.extend(&merged_kinds);
-    add_trigger_reads(commit, &change_kinds, runs, reads)?;
     let count_replayed =
         |run: &StatementRun| run.events.len().saturating_sub(run.logged.events.len());
     let unobserved_count =
@@ -239,7 +190,7 @@ pub fn build_script(
     }
     let mut script = Script { statements, settings, ..Script::default() };
     script.mark_as_derived(has_dependent_rows);
-    Position(commit.base.get_queued_sequences()).add_to_script(&mut script);
+    Position(commit.base.borrow().get_queued_sequences()).add_to_script(&mut script);
     if replica.get_status().refused_write_count > 0 {
         add_named_integers(&mut script, runs);
     }

@@ -9,7 +9,7 @@ use crate::words::Names;
 
 /// Ends an INSERT whose rowid SQLite has chosen.
 pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
-const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
+pub const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub struct Column {
     pub name: String,
@@ -87,6 +87,24 @@ impl Table {
     pub fn get_rowid_name(&self) -> Option<&str> {
         let alias = self.columns.iter().find(|column| column.field_index.is_none());
         alias.map(|column| &*column.name).or(self.rowid_name)
+    }
+
+    pub fn has_rowid_column(&self) -> bool {
+        self.columns.iter().any(|column| column.field_index.is_none())
+    }
+
+    /// Returns whether `name` refers to the rowid.
+    pub fn is_rowid(&self, name: &str) -> bool {
+        let is_name = |other: &str| other.eq_ignore_ascii_case(name);
+        self.get_rowid_name().is_some_and(|rowid_name| {
+            is_name(rowid_name)
+                || (ROWID_NAMES.into_iter().any(is_name)
+                    && !self.all_names.iter().any(|other| is_name(other)))
+        })
+    }
+
+    pub fn has_generated_column(&self) -> bool {
+        self.all_names.len() > self.columns.len()
     }
 
     /// Returns the length of a record that has every one of `columns`.

@@ -8,6 +8,7 @@ use lazypage_core::Result;
 use lazypage_core::script::{RowChangeKind, tokens::tokenize};
 use serde_json::json;
 
+use super::Commit;
 use crate::bound_sql::normalize_sql;
 use crate::words::{Names, has_keyword, split_before, split_list, strip_keyword};
 use crate::write_statement::{Verb, WriteStatement};
@@ -37,6 +38,15 @@ pub fn build_trigger_guard(
         ..Statement::new(sql)
     };
     Ok((guard, !known_triggers.is_empty()))
+}
+
+pub fn may_have_fired_temporary_trigger(commit: &Commit) -> bool {
+    let is_temporary = |name: &str| {
+        !commit.schema.trigger_names.iter().any(|other| other == name)
+            || commit.temporary_view_names.contains(name)
+    };
+    commit.log.may_have_untraced_trigger
+        || commit.log.trigger_names.iter().any(|name| is_temporary(name))
 }
 
 pub fn get_keyword(kind: RowChangeKind) -> &'static str {

@@ -12,7 +12,6 @@ use super::deltas::UpdatedRow;
 use super::diff::Record;
 use super::events::{EventsByRow, StatementRun};
 use super::foreign_keys::read_foreign_keys;
-use super::reads::read_target;
 use super::table::Table;
 
 /// A REAL column stores it and its successors exactly, and a TEXT column converts them.
@@ -58,7 +57,7 @@ pub fn build_temporary_records(
     table: &Table,
     rows: &[UpdatedRow],
 ) -> Result<Vec<Record>> {
-    let key_names = read_target(commit, &table.name)?.unique_keys.concat();
+    let key_names = commit.load_target(&table.name)?.unique_keys.concat();
     let is_stored = |name: &str| table.columns.iter().any(|it| it.name.eq_ignore_ascii_case(name));
     let mut foreign_keys = read_foreign_keys(commit.replica)?;
     foreign_keys.retain(|key| key.parent.table.eq_ignore_ascii_case(&table.name));

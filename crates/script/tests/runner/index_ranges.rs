@@ -18,7 +18,8 @@ fn read_range(volume: &mut Volume, arguments: &str) -> String {
 fn result_changes_exactly_with_the_entries_between_its_bounds() {
     for encoding in ["UTF-8", "UTF-16le"] {
         for (has_low, has_high) in [(true, true), (false, true), (true, false), (false, false)] {
-            let mut volume = Volume::create(&format!("PRAGMA encoding = '{encoding}'; {SCHEMA_SQL}"));
+            let mut volume =
+                Volume::create(&format!("PRAGMA encoding = '{encoding}'; {SCHEMA_SQL}"));
             let keys = volume.query(&format!("SELECT name, size, id FROM item {ORDER_SQL}"));
             let keys = Vec::from_iter(keys.split(';').map(|key| key.replace('|', ", ")));
             let arguments =
@@ -28,7 +29,11 @@ fn result_changes_exactly_with_the_entries_between_its_bounds() {
                 let rowid = key.rsplit(' ').next().unwrap();
                 volume.query(&format!("DELETE FROM item WHERE id = {rowid}"));
                 let is_in_range = (!has_low || index >= 4) && (!has_high || index <= 41);
-                assert_eq!(read_range(&mut volume, &arguments) != old_result, is_in_range, "{index}");
+                assert_eq!(
+                    read_range(&mut volume, &arguments) != old_result,
+                    is_in_range,
+                    "{index}"
+                );
             }
         }
     }

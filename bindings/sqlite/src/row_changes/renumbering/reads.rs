@@ -4,9 +4,8 @@ use lazypage_client::{ReadOptions, Rows, Script, Statement, Value};
 use lazypage_core::Result;
 use lazypage_core::script::{RowChange, RowChangeKind, TokenQuery};
 
-use super::{Renumbering, format_cell};
+use super::{READ_MARK, Renumbering, format_cell};
 use crate::bound_sql::{BoundSql, Parameter, normalize_sql};
-use crate::row_changes::reads::READ_MARK;
 use crate::row_changes::table::quote_name;
 use crate::words::{
     has_keyword, has_subquery, list_equalities, split_before, split_words, strip_keyword,
