@@ -1,6 +1,6 @@
 # K105: An unrelated REPLACE made a conflict unresolvable
 
-Status: partly fixed. After more than 128 scattered reuses in one table, an existing row can still be listed as deleted. No bounded history can be exact.
+Status: fixed by key lists: [row-identity.md](row-identity.md). The rest of this file describes release 0.3.0
 
 **Found by:** A model tester of the device's replica and outbox.
 

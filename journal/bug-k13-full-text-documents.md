@@ -1,6 +1,6 @@
 # K13: full-text tables without content lose updates
 
-Status: partly fixed. An equal row with a reused rowid is still missed in the cases under "Remaining", which says for each whether it has a proof or a failed attempt
+Status: fixed by key lists: [row-identity.md](row-identity.md). The rest of this file describes release 0.3.0
 
 Found by the developers, and reproduced by a model tester of the known issues. A document was overwritten under a
 trigger or after `optimize`, an external-content index kept stale words, and DROP ignored new documents.

@@ -1,6 +1,6 @@
 # K269: an integer equal to the rowid of a trigger's row prevents a resolution
 
-Status: partly fixed. An equal integer in a later write, or one that equals the rowid of a statement's own insert, still prevents the resolution if another row has taken that rowid.
+Status: fixed for queued `strict` writes, which have final rowids ([row-identity.md](row-identity.md)). After an online write's lost reply, an equal integer still prevents the resolution
 
 **Found by.** A model tester of upgrades.
 

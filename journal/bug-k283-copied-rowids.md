@@ -1,6 +1,6 @@
 # K283: a copied rowid is reserved again
 
-Status: partly fixed; a complete fix failed. It remains if a device has the slot of the copied rowids, as after a copy by SQL into a created volume
+Status: fixed by key lists: [row-identity.md](row-identity.md). The rest of this file describes release 0.3.0
 
 **Found by** reading `has_all_slots`, and by a model tester of the first fix. After an import, a queued edit changed another
 customer's row.

@@ -1,6 +1,6 @@
 # K31: The upgrade from 0.1.0 refuses valid queued writes
 
-Status: partly fixed. A write that has shown a provisional rowid is still refused if it is in `script` mode, or follows an insert into that table whose rowid was not shown.
+Status: no loss remains: `KeepTheirs` is refused for a conflict of 0.1.0 without rows (`known/k31_keep_theirs_discards_old_write`). The refusals under "What remains" keep their SQL
 
 **Found by:** It was a known issue of release 0.2.0.
 

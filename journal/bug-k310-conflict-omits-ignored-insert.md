@@ -1,6 +1,6 @@
 # K310: a conflict omits the row of an ignored insert
 
-Status: fixed
+Status: fixed. `KeepMine` now restores the row where no later write can miss it ([row-identity.md](row-identity.md))
 
 ## Found by
 A model tester of the clients.

@@ -1,6 +1,6 @@
 # K386: a row that returns to a used rowid is listed as deleted
 
-Status: open. No attempt was made
+Status: fixed by key lists: [row-identity.md](row-identity.md). The rest of this file describes release 0.3.0
 
 Found by a model tester of the fix of K342. A queued write gives a row an INTEGER PRIMARY KEY that was used before, and commits. A later
 write edits that row, and another device has edited another column. The conflict lists the row as deleted, so `mine` is refused, and

@@ -1,6 +1,6 @@
 # K398: a rebuild or an undo counts as a reassignment
 
-Status: partly fixed. An undo through the extension still gives a conflict. No attempt was made at that part
+Status: fixed: [row-identity.md](row-identity.md). The edit conflicts, and `mine` applies it. The rest of this file describes release 0.3.0
 
 Found by a model tester of the fix of K13, which caused it. After any VACUUM or commit of the extension, a table rebuild with one commit for each statement refused
 a queued edit, and `mine` failed. So did a reuse that the extension undid.

@@ -1,6 +1,6 @@
 # K412: an undone rename erases a table's reassignments
 
-Status: partly fixed. A second rename back to the first name still erases them. No attempt was made at that part
+Status: fixed by key lists: [row-identity.md](row-identity.md). The rest of this file describes release 0.3.0
 
 Found by a model tester of the fix of K398, which caused the part with a rollback. A write renamed a table and rolled that back. A queued edit then
 reached an equal new row that had its row's rowid.

@@ -1,6 +1,6 @@
 # K413: `mine` overwrites a child whose TEXT or composite key contains a moved rowid
 
-Status: partly fixed. No attempt was made for a key that encodes the rowid
+Status: fixed: a queued `strict` write has final rowids, and no colliding insert is merged after any other rowid has moved ([row-identity.md](row-identity.md))
 
 ## Found by
 A model tester of the fix of K397.

@@ -4,12 +4,12 @@ Model testers and fixers reported these while they checked K290 and later bugs. 
 
 | Area | Observation |
 | --- | --- |
-| Outbox | By reading: `void_rows` keeps 1,024 names. |
+| Outbox | `void_rows` kept 1,024 names. Reproduced; it now keeps 65,536 ([row-identity.md](row-identity.md)). |
 | Outbox | `INSERT ... SELECT ... INDEXED BY i LIMIT 1`, without ORDER BY, overtakes a background update of the indexed column. |
 | Offline SQL | Row writes without their pages made every table unreadable in 4 of 490 random runs. A `strict` VACUUM fails with "VACUUM is allowed only in strict mode". |
 | Pins | By reading: two concurrent traces can end out of order, which leaves a new pin's pages unprotected until the next sync. |
 | Resolution | `mine` repeats without end after `get_or_create` on two devices, and for a `strict` child whose composite key has its parent's new rowid (K397). |
-| Resolution | A supplied total commits while a trigger's copy of it stays (K219). A force is refused if a child's rowid is taken (K299). |
+| Resolution | A supplied total committed while a trigger's copy of it stayed: reproduced and fixed ([row-identity.md](row-identity.md)). A force is refused if a child's rowid is taken (K299). |
 | Extension | An offline autocommit write does not check what an open cursor has read. A LIMIT with a REAL parameter and no ORDER BY misses reordered rows. |
 | Extension | A progress handler of the application with interval 1 can make COMMIT report `interrupted` after it has committed. `theirs` does not renumber a taken rowid. |
 | Extension | By reading: a query of a WITHOUT ROWID table that only a trigger changed may be compared on the base alone. |

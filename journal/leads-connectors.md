@@ -7,7 +7,7 @@ again, or traced to a fix. The names are those of cases.
 
 | Symptom | Cause | Fix and cost | Case |
 | --- | --- | --- | --- |
-| A queued CREATE TRIGGER, VIEW or INDEX committed after a column that it names was renamed or dropped. | SQLite does not resolve the names of a trigger or view, and takes an unknown quoted name in an index for a string. Only the new definition was compared. | The digest includes each table and view that the definition names, and their columns whose names occur in it. An added column with such a name conflicts too. A model tester found that the first fix missed renamed tables, and took any word for a table: `queued_definition_names_renamed_table`. The foreign keys of CREATE TABLE IF NOT EXISTS are not compared. Recordings of 0.2.0 keep their rules. | `queued_definition_names_renamed_column` |
+| A queued CREATE TRIGGER, VIEW or INDEX committed after a column that it names was renamed or dropped. | SQLite does not resolve the names of a trigger or view, and takes an unknown quoted name in an index for a string. Only the new definition was compared. | The digest includes each table and view that the definition names, and their columns whose names occur in it. An added column with such a name conflicts too. A model tester found that the first fix missed renamed tables, and took any word for a table: `queued_definition_names_renamed_table`. The foreign keys of CREATE TABLE IF NOT EXISTS were not compared until 0.4.0 ([row-identity.md](row-identity.md)). Recordings of 0.2.0 keep their rules. | `queued_definition_names_renamed_column` |
 | An offline listing omitted a read row on a missing page, without any sign. | A rebase that missed a page kept only its assigned rows. | A `read` row without a key stands for the rest. An error would have hidden the rows that are known. | `offline_listing_omits_rows_of_missing_pages` |
 | After `theirs` discarded a write, a later `script` edit of the same value through a view committed. | It was left to its expectations, and such a write has none. | It is cancelled, and gets a conflict of its own. | `keep_theirs_commits_script_edit_of_view` |
 | A REPLACE of a NOCASE key in another case was listed as a conflict. `theirs` dropped it, and `mine` failed. | The row that the write itself replaces counted as another device's, and its pinned DELETE matched the new row. | Both places allow for the collation. | `replace_of_key_in_other_case_is_listed` |

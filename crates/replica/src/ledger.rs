@@ -38,8 +38,8 @@ use crate::{
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
-/// An older row is no longer on a screen.
-const MAX_VOID_ROW_COUNT: usize = 1024;
+/// Beyond this many names, the oldest are forgotten. Each new write is compared with all of them.
+const MAX_VOID_ROW_COUNT: usize = 65_536;
 /// A shorter journal is not worth a checkpoint.
 const MIN_SHRUNK_JOURNAL_BYTES: u64 = 256 << 10;
 

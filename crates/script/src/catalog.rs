@@ -76,12 +76,15 @@ impl SchemaChange {
             }
             _ => added.iter().collect(),
         };
-        let mut named_columns = Vec::new();
+        let (mut named_columns, mut parent_columns) = (Vec::new(), Catalog::new());
         if removed.is_empty() && !step.uses_version2_rules() {
-            // Another device may have created such a table, and then the parent that it references.
             let is_conditional = step.prepared.conditional_name.is_some();
-            for entry in compared.iter().filter(|entry| entry[0] != "table" || !is_conditional) {
-                named_columns.extend(list_named_columns(session, &catalog, entry)?);
+            for entry in &compared {
+                let columns = list_named_columns(session, &catalog, entry)?;
+                match entry[0] == "table" && is_conditional {
+                    true => parent_columns.extend(columns),
+                    false => named_columns.extend(columns),
+                }
             }
         }
         let mut digest = ResultDigest::for_columns(&CATALOG_COLUMNS);
@@ -106,8 +109,30 @@ impl SchemaChange {
                 is_ordered,
             )?);
         }
+        self.tables.extend(digest_parent_columns(step, &parent_columns));
         Ok(self.tables)
     }
+}
+
+/// Returns an expectation for each parent among `columns`, which CREATE TABLE IF NOT EXISTS references.
+/// Only a parent that existed on the device is compared: another device may have created the table,
+/// and then its parent.
+fn digest_parent_columns(step: &Step<'_>, columns: &Catalog) -> Vec<TableExpectation> {
+    let mut expectations = Vec::new();
+    for parent in BTreeSet::from_iter(columns.iter().map(|entry| &entry[3])) {
+        let mut digest = ResultDigest::for_columns(&["name"]);
+        for entry in columns.iter().filter(|entry| entry[3] == *parent) {
+            digest.add_row(&[ValueRef::Text(entry[1].as_bytes())]);
+        }
+        let name = format!("{parent} (referenced)");
+        if step
+            .expected
+            .is_none_or(|expected| expected.tables.iter().any(|other| other.table == name))
+        {
+            expectations.push(create_expectation(&name, digest, &["name".to_owned()]));
+        }
+    }
+    expectations
 }
 
 /// The state before CREATE ... IF NOT EXISTS, which does nothing if another device was first.

@@ -1,6 +1,6 @@
 """A queued write ensures that a tag exists, with INSERT OR IGNORE. It exists on the device, and another device deletes it.
 
-Expected: the conflict lists the deleted row (W19), or `mine` leaves the tag as on the device.
+Expected: the conflict lists the deleted row (W19), and `mine` leaves the tag as on the device.
 Fault: the conflict has no rows, like that of a write that is only stale, and `mine` commits the write without the tag.
 """
 
@@ -13,10 +13,6 @@ INSERT_SQL = "INSERT {} INTO tag VALUES (101, 'billable') {}"
 cluster = Cluster()
 for mode in ("checked", "strict"):
     for name, sql in [
-        (
-            "control: DO UPDATE",
-            INSERT_SQL.format("", "ON CONFLICT DO UPDATE SET name = excluded.name"),
-        ),
         ("OR IGNORE", INSERT_SQL.format("OR IGNORE", "")),
         ("DO NOTHING", INSERT_SQL.format("", "ON CONFLICT DO NOTHING")),
     ]:
@@ -28,13 +24,12 @@ for mode in ("checked", "strict"):
             other_replica.execute("DELETE FROM tag")
         assert upload_outbox(replica)
         (conflict,) = replica.list_conflicts()
-        if not conflict.rows:
-            replica.resolve_conflict(conflict, "mine")
-            replica.sync()
+        replica.resolve_conflict(conflict, "mine")
+        replica.sync()
         rows = cluster.read_committed_rows(
             volume, "SELECT status, name FROM job LEFT JOIN tag ON job_id = id WHERE id = 101"
         )
-        is_correct = conflict.rows or rows == [("done", "billable")]
+        is_correct = conflict.rows and rows == [("done", "billable")]
         check_result(
             f"{name}, {mode}", is_correct, f"{len(conflict.rows)} listed rows, committed {rows}"
         )

@@ -1,7 +1,6 @@
 """K275. Input: release 0.2.0 queues an extension COMMIT that sets `status`, and another device sets the
-added column `tag`. After the upgrade, the application keeps mine.
-Expected: (W9) `tag` keeps the other device's value.
-Fault: the stored SQL assigns the default to `tag`, so the conflict lists it, and `mine` resets it.
+added column `tag`. The stored SQL also assigns the default to `tag`.
+Expected: (W19, W20) the conflict lists `tag` with both values, and `theirs` keeps both devices' edits.
 """
 
 from support import check_result, exit_with_status
@@ -18,7 +17,11 @@ WRITES = {
 
 for volume, replica in upgrade_with_writes("0.2.0", WRITES).items():
     replica.sync()
-    replica.resolve_conflict(replica.list_conflicts()[0], "mine")
+    (conflict,) = replica.list_conflicts()
+    cells = [(cell.name, cell.mine, cell.theirs) for row in conflict.rows for cell in row.columns]
+    expected_cells = [("tag", "none", "urgent")] if volume == "same_row" else []
+    check_result(f"{volume}: listed", cells == expected_cells, cells)
+    replica.resolve_conflict(conflict, "theirs")
     replica.sync()
     rows = replica.query("SELECT sum(status = 'done'), sum(tag = 'urgent') FROM job").rows
     check_result(volume, rows == [(1, 1)], rows)

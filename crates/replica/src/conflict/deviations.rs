@@ -52,12 +52,12 @@ fn has_values_clause(sql: &str) -> bool {
 }
 
 /// Describes the row of `insert`, which the device ignored because that row existed.
-fn describe_ignored_insert(insert: &RowChange) -> RowConflict {
+pub(super) fn describe_ignored_insert(insert: &RowChange, is_restored: bool) -> RowConflict {
     let key = if has_assigned_key(insert) { Vec::new() } else { insert.key.clone() };
     let mut row = RowConflict::new(&insert.table, key, RowCause::Read);
     row.is_deleted_by_them = true;
     for (name, _, value) in &insert.columns {
-        row.add_column(name, [value, &Value::Null, &Value::Null]);
+        row.add_column(name, [value, if is_restored { value } else { &Value::Null }, &Value::Null]);
     }
     row
 }
@@ -124,6 +124,18 @@ impl<'a> Deviation<'a> {
         inserts.map(|change| change.ordinal).collect()
     }
 
+    /// Returns whether `run` deviates only by inserting rows of its VALUES clause that the device ignored.
+    pub fn has_only_ignored_inserts(&self, run: &StatementRun) -> bool {
+        let is_own_insert = |change: &&RowChange| {
+            (change.kind, change.source) == (RowChangeKind::Insert, ChangeSource::Statement)
+        };
+        self.missing.is_empty()
+            && self.differing.is_empty()
+            && self.extra.iter().all(is_own_insert)
+            && run.has_primary_changes()
+            && has_values_clause(&run.old.sql)
+    }
+
     /// Returns whether an upsert whose inserts have met other rows would explain it.
     pub fn resembles_upsert(&self) -> bool {
         self.differing.is_empty()
@@ -188,7 +200,7 @@ impl<'a> Deviation<'a> {
             rows.extend(
                 inserts
                     .filter(|_| self.differing.is_empty())
-                    .map(|it| (None, describe_ignored_insert(it))),
+                    .map(|it| (None, describe_ignored_insert(it, false))),
             );
         }
         // No recording shows which rows the query of an insert has read.

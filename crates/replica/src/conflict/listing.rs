@@ -22,6 +22,9 @@ use crate::{
     row_origins::find_view_lsn,
 };
 
+/// A write that more than this many follow counts as followed by edits of all tables.
+const MAX_SEARCHED_WRITE_COUNT: usize = 256;
+
 /// A refused write, or one that a refused write blocks.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct FailedWrite {
@@ -34,6 +37,8 @@ pub(super) struct FailedWrite {
     pub is_rebasable: bool,
     /// See [`OutboxEntry::is_rewritten`].
     pub is_rewritten: bool,
+    /// Whether release 0.1.0 has queued it, and so has recorded no rows.
+    pub is_converted: bool,
     /// Whether it has pages without a recording, which no later snapshot accepts.
     pub is_raw: bool,
     /// The snapshot whose rows its rowids mean. `None` means that it was recorded on another volume.
@@ -44,6 +49,8 @@ pub(super) struct FailedWrite {
     pub refusal_lsn: Option<Lsn>,
     /// The rowids that the database chose in it, and that a later statement or write may name.
     pub named_rowids: BTreeSet<i64>,
+    /// The tables in which it or a later unapplied write updates or deletes a row. `None` stands for all.
+    pub edited_tables: Option<BTreeSet<String>>,
 }
 
 impl FailedWrite {
@@ -142,6 +149,29 @@ impl ReplicaState {
         self.collect_writes_refused_as(&Vec::from_iter(refused_ids.chain([id])))
     }
 
+    /// Returns [`FailedWrite::edited_tables`] by sequence, for those of the ascending `entries` whose
+    /// value is known.
+    fn list_edited_tables(&self, entries: &[&OutboxEntry]) -> BTreeMap<u64, BTreeSet<String>> {
+        let (mut tables, mut tables_by_sequence) = (BTreeSet::new(), BTreeMap::new());
+        let mut remaining = entries.iter().rev().peekable();
+        let unapplied = self.iterate_entries().filter(|entry| entry.get_applied_lsn().is_none());
+        for entry in Vec::from_iter(unapplied).into_iter().rev().take(MAX_SEARCHED_WRITE_COUNT) {
+            let script = remaining.peek().and_then(|_| self.load_script_skeleton(entry).ok());
+            let Some(script) =
+                script.flatten().filter(|script| script.write_set.has_all_row_changes)
+            else {
+                break;
+            };
+            let changes = script.write_set.iterate_changes();
+            let edits = changes.filter(|change| change.kind != RowChangeKind::Insert);
+            tables.extend(edits.map(|change| change.table.clone()));
+            if remaining.next_if(|next| next.sequence == entry.sequence).is_some() {
+                tables_by_sequence.insert(entry.sequence, tables.clone());
+            }
+        }
+        tables_by_sequence
+    }
+
     /// Returns the refused writes `refused_ids`, and those that they block.
     pub fn collect_writes_refused_as(&self, refused_ids: &[TransactionId]) -> Result<FailedWrites> {
         for &id in refused_ids {
@@ -165,6 +195,7 @@ impl ReplicaState {
                 (references.add_script(&script), script.reuse_check, script.basis),
             );
         }
+        let mut edited_tables = self.list_edited_tables(&entries);
         let describe = |entry: &OutboxEntry| {
             let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
             let is_unchecked = entry.mode == WriteMode::Script && error.is_none();
@@ -195,11 +226,13 @@ impl ReplicaState {
                     && entry.void_rowid.is_none()
                     && !error.is_some_and(is_rowid_collision),
                 is_rewritten: entry.is_rewritten,
+                is_converted: entry.is_converted,
                 is_raw: entry.pages.is_some() && !entry.is_recorded,
                 view_lsn,
                 basis,
                 refusal_lsn,
                 named_rowids,
+                edited_tables: edited_tables.remove(&entry.sequence),
             })
         };
         entries.into_iter().map(describe).collect::<Result<_>>().map(FailedWrites)

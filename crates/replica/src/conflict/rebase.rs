@@ -286,6 +286,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     ) -> Result<Option<Plan>> {
         let (mut plan, mut can_run) = (Plan::default(), true);
         plan.named_rowids.clone_from(&write.named_rowids);
+        plan.edited_tables.clone_from(&write.edited_tables);
         plan.unused_rowids.clone_from(&self.unused_rowids);
         for edited in &rebased.edited_rows {
             let RowConflict { table, key, .. } = &edited.row;

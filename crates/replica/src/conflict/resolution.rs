@@ -163,6 +163,13 @@ impl FailedWrites {
                 first.id
             );
         }
+        if first.is_converted && listing.conflict.rows.is_empty() && choice.discards_write(first) {
+            bail!(
+                InvalidArgument,
+                "write {} is from release 0.1.0 and lists no rows, so keeping theirs would drop all its changes: retry, force or discard it",
+                first.id
+            );
+        }
         if may_precede_refusals
             && choice.is_discard()
             && listing.run_ids.contains(&first.id)

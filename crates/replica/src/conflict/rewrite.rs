@@ -31,6 +31,8 @@ pub(super) enum Form {
     Pinned,
     /// Its SQL runs again, and updates the rows that have taken the unique keys of its inserts.
     Upsert,
+    /// Its SQL runs again, and inserts the rows that it ignored on the device, and that are gone now.
+    Restoring,
     Dropped,
 }
 
@@ -60,6 +62,8 @@ pub(super) struct Plan {
     pub rowids: BTreeMap<(usize, Option<u32>), Rowids>,
     /// The assigned rowids that a later statement or write may name.
     pub named_rowids: BTreeSet<i64>,
+    /// See [`FailedWrite::edited_tables`](super::listing::FailedWrite::edited_tables).
+    pub edited_tables: Option<BTreeSet<String>>,
     /// The recorded rowids that the earlier writes of the rebase have left unused.
     pub unused_rowids: BTreeSet<i64>,
     /// Whether a derived script runs the actions of its foreign keys, for another device's children.

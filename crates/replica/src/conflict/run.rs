@@ -14,7 +14,7 @@ use super::{
     RowConflict,
     choice::Choice,
     database::{Scratch, is_script_failure},
-    deviations::Deviation,
+    deviations::{Deviation, describe_ignored_insert},
     rebase::{has_only_true_deletes, may_skip_triggers},
     recording::{Recording, StatementChanges, iterate_ddl_tables, iterate_tables},
     rewrite::{Form, Plan, Rewriting, RewrittenScript},
@@ -234,6 +234,17 @@ impl<'a> Planner<'a> {
         true
     }
 
+    /// Returns whether `run` may insert the rows that the device ignored. A later update or delete of
+    /// such a row is limited to its old rowid, and would miss the new row.
+    fn may_restore_rows(&self, run: &StatementRun, deviation: &Deviation) -> bool {
+        let is_restorable = |insert: &&RowChange| {
+            let RowConflict { table, key, .. } = describe_ignored_insert(insert, true);
+            self.plan.edited_tables.as_ref().is_some_and(|tables| !tables.contains(&table))
+                && self.choice.is_none_or(|choice| !choice.keeps_theirs(&table, &key))
+        };
+        deviation.has_only_ignored_inserts(run) && deviation.extra.iter().all(is_restorable)
+    }
+
     /// Returns whether it has changed the plan.
     fn adjust_statement(
         &mut self,
@@ -245,7 +256,13 @@ impl<'a> Planner<'a> {
         let (index, is_native) = (run.index, self.original.script.has_provisional_rowids());
         moved.add_statement(run);
         let deviation = Deviation::find(run, moved);
-        if run.rewriting.form == Form::Original
+        let is_restorable = !is_native && self.may_restore_rows(run, &deviation);
+        if run.rewriting.form == Form::Original && is_restorable && !deviation.is_empty() {
+            self.plan.forms.insert(index, Form::Restoring);
+            return Ok(true);
+        }
+        if (run.rewriting.form == Form::Original
+            || (run.rewriting.form == Form::Restoring && !is_restorable))
             && run.old_changes.is_pinnable
             && !(deviation.is_empty() && run.has_primary_changes())
             && !run.is_table_copy()

@@ -111,6 +111,7 @@ impl ResolvedStatement<'_> {
         let Self { run, deviation, differences, .. } = self;
         let is_reproduced = match run.rewriting.form {
             Form::Dropped | Form::Upsert => true,
+            Form::Restoring => deviation.has_only_ignored_inserts(run),
             Form::Original if run.has_primary_changes() => deviation.is_empty(),
             Form::Original => !differences.has_other_rows,
             Form::Pinned => {

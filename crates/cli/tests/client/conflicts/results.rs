@@ -400,24 +400,24 @@ fn later_write_that_stores_only_chosen_values_has_no_further_conflict() {
 }
 
 #[test]
-fn ignored_insert_of_a_deleted_row_is_listed() {
+fn ignored_insert_of_a_deleted_row_is_listed_and_restored() {
     let schema_sql = format!(
         "{SCHEMA_SQL} CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE);
          INSERT INTO tag (name) VALUES ('a'); INSERT INTO setting VALUES ('a', 1)"
     );
     for mode in [WriteMode::Checked, WriteMode::Strict] {
         for (table, insert_sql, mine, theirs) in [
-            ("tag", "INSERT OR IGNORE INTO tag (name) VALUES ('a')", "done ", "x "),
+            ("tag", "INSERT OR IGNORE INTO tag (name) VALUES ('a')", "done a", "x "),
             (
                 "tag",
                 "INSERT OR IGNORE INTO tag (name) VALUES ('b'), ((SELECT 'a'))",
-                "done b",
+                "done ab",
                 "x b",
             ),
             (
                 "setting",
                 "INSERT INTO setting VALUES ('a', 2) ON CONFLICT DO NOTHING",
-                "done ",
+                "done a",
                 "x ",
             ),
         ] {
@@ -427,9 +427,7 @@ fn ignored_insert_of_a_deleted_row_is_listed() {
             );
             let rival_sql = format!("DELETE FROM {table}");
             let (volume, device) = run_race(&schema_sql, mode, &[&edit], &rival_sql);
-            let mut rows = get_only_conflict(&device).rows;
-            // In `strict` mode, the new rowid of 'b' is listed too.
-            rows.retain(|row| row.columns[0].mine != "b".into());
+            let rows = get_only_conflict(&device).rows;
             let [row] = rows.try_into().unwrap();
             assert!(row.table == table && row.is_deleted_by_them, "{row:?}");
             assert_eq!(row.columns[0].base, "a".into());

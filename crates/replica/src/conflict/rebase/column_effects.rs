@@ -31,11 +31,38 @@ const PLAIN_COLUMNS_SQL: &str = "SELECT lower(name) FROM pragma_table_xinfo(?1)
 
 const QUOTES: [char; 5] = ['"', '\'', '`', '[', ']'];
 
+/// Returns the unquoted `words` of a definition, apart from the columns that an INSERT lists, and from a
+/// column within its own assignment, as in `SET total = total + 1`.
+fn list_read_names(words: &[String]) -> Vec<&str> {
+    let (mut names, mut depth, mut assigned_name, mut is_in_column_list) =
+        (Vec::new(), 0, None, false);
+    for (index, word) in words.iter().enumerate() {
+        let get_word = |offset| {
+            index.checked_add_signed(offset).and_then(|index| words.get(index)).map(String::as_str)
+        };
+        let name = word.trim_matches(QUOTES);
+        depth += i32::from(word == "(") - i32::from(word == ")");
+        match word.as_str() {
+            "(" | ")" => is_in_column_list = word == "(" && get_word(-2) == Some("into"),
+            ";" | "select" | "where" | "from" => assigned_name = None,
+            _ if get_word(-1) == Some("set") => assigned_name = Some(name),
+            _ if depth == 0 && get_word(-1) == Some(",") => {
+                assigned_name = assigned_name.and(Some(name))
+            }
+            _ => {}
+        }
+        names.extend((assigned_name != Some(name) && !is_in_column_list).then_some(name));
+    }
+    names
+}
+
 /// Its names, and those that its methods take, are in lowercase.
 #[derive(Default)]
 pub(super) struct SchemaEffects {
     /// Each token of [`DEFINITIONS_SQL`].
     used_names: BTreeSet<String>,
+    /// Those whose values another column or a condition may depend on.
+    read_names: BTreeSet<String>,
     tables_with_update_triggers: BTreeSet<String>,
     /// The tables with an UPDATE trigger that has no list of columns.
     tables_with_row_triggers: BTreeSet<String>,
@@ -76,6 +103,7 @@ impl SchemaEffects {
                     effects.tables_with_row_triggers.extend((next == "on").then(|| table.clone()));
                 }
             }
+            effects.read_names.extend(list_read_names(&words).into_iter().map(str::to_owned));
             effects
                 .used_names
                 .extend(words.iter().map(|word| word.trim_matches(QUOTES).to_owned()));
@@ -97,7 +125,8 @@ impl SchemaEffects {
             || self.may_change_key(scratch, table, columns)?)
     }
 
-    /// Returns whether a further UPDATE of `columns` of `table` may change other rows.
+    /// Returns whether a further UPDATE of `columns` of `table` may change other rows, or whether a
+    /// trigger may have copied their values.
     pub fn may_update_have_effects(
         &mut self,
         scratch: &mut Scratch,
@@ -105,6 +134,7 @@ impl SchemaEffects {
         columns: &[String],
     ) -> Result<bool> {
         Ok(self.tables_with_update_triggers.contains(table)
+            || columns.iter().any(|name| name.contains(QUOTES) || self.read_names.contains(name))
             || self.may_change_key(scratch, table, columns)?)
     }
 

@@ -15,7 +15,7 @@ use crate::{
     WriteMode,
     conflict::{
         Layer, RowCause, RowConflict, compute_cell_hash,
-        deviations::Deviation,
+        deviations::{Deviation, describe_ignored_insert},
         edits::find_new_key,
         encode_row_key,
         listing::FailedWrite,
@@ -204,6 +204,10 @@ impl Rebase<'_, '_> {
             history.add_written(&differences.transitions[1]);
             if run.rewriting.form == Form::Pinned {
                 describe_pinned_statement(planner, &run, deviation, rebased);
+            } else if run.rewriting.form == Form::Restoring {
+                rebased.rows.extend(
+                    deviation.extra.iter().map(|insert| describe_ignored_insert(insert, true)),
+                );
             }
             let new = &mut recorded.statements[run.rewriting.indexes.clone()];
             is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
@@ -277,7 +281,9 @@ impl Rebase<'_, '_> {
             || is_replaced
             || !differences.overwritten.is_empty();
         if is_different {
-            let is_explained = run.rewriting.is_conflicting || !differences.overwritten.is_empty();
+            let is_explained = run.rewriting.is_conflicting
+                || run.rewriting.form == Form::Restoring
+                || !differences.overwritten.is_empty();
             rows.extend(differences.overwritten);
             rows.extend(differences.harmless.into_iter().filter(|_| !is_explained));
             rebased.digests.extend(new_digests.iter().map(|(_, digest)| digest));
