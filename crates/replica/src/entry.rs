@@ -102,7 +102,7 @@ pub struct OutboxEntry {
     /// Set if it names a row that a discarded write inserted, or a provisional rowid of release 0.1.0.
     pub(crate) void_rowid: Option<VoidRowid>,
     /// Whether it replaces a failed entry. Another copy of the replica may have forced that one.
-    pub(crate) is_retry: bool,
+    pub is_retry: bool,
     /// Whether the last request for its id had another digest.
     pub(crate) has_obsolete_request: bool,
     /// Whether it was queued again while its cancellation may have been on its way.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     ErrorKind, Result, error,
-    script::{ReadToken, RowidSource, Script, ScriptAccesses},
+    script::{ReadToken, RowidSource, Script, ScriptAccesses, TableEffects},
 };
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
 use lazypage_script::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
@@ -359,11 +359,7 @@ impl Session {
         execution: &Execution,
     ) -> bool {
         if !entry.is_queued() {
-            let effects = entry.get_committed_effects().zip(execution.rows.effects.as_deref());
-            let skipped_tables = self.list_skipped_tables();
-            return entry.has_exact_local_run()
-                || effects
-                    .is_some_and(|(commit, own)| commit.has_same_changes(own, &skipped_tables));
+            return entry.has_exact_local_run() || self.equals_commit(entry, script, execution);
         }
         // Without recorded counts, the inserts of a skipped trigger shift the rowids of later statements.
         let has_shiftable_rowids = self.get_omission() >= Omission::Writes
@@ -375,6 +371,27 @@ impl Session {
                 .flat_map(|it| &it.tables)
                 .any(|it| !it.insert_hashes.is_empty());
         !has_shiftable_rowids || (entry.mode == WriteMode::Script && !entry.is_sent)
+    }
+
+    /// Returns whether `execution` has the changes with which `entry` has committed.
+    fn equals_commit(
+        &mut self,
+        entry: &OutboxEntry,
+        script: &Script,
+        execution: &Execution,
+    ) -> bool {
+        let (Some(commit), own) = (entry.rows.as_deref(), &execution.rows) else {
+            // Release 0.2.0 has stored no result. Only a recording then fixes the rowids.
+            let is_insert = |table: &TableEffects| !table.insert_hashes.is_empty();
+            let mut tables = execution.rows.effects.iter().flat_map(|effects| &effects.tables);
+            return !(entry.reference.is_supplied || entry.is_retry)
+                && execution.rows.sequential_rowids.is_empty()
+                && (entry.is_recorded || !tables.any(is_insert))
+                && self.get_connection().has_constant_changes(script) == Ok(true);
+        };
+        let skipped_tables = self.list_skipped_tables();
+        let effects = commit.effects.as_ref().zip(own.effects.as_ref());
+        effects.is_some_and(|(commit, own)| commit.has_same_changes(own, &skipped_tables))
     }
 
     /// Stores what later writes can build on, if `execution` is the first run of `entry` that is shown.

@@ -180,7 +180,50 @@ fn collect_accesses<'a>(
     Ok(Some([read, written]))
 }
 
+/// Returns whether `sql` can read nothing but the keys of its own table and of its parent rows.
+fn reads_only_keys(session: &mut Session, sql: &str) -> Result<bool> {
+    let (schema, prepared) = (session.load_schema()?, session.prepare_statement(sql)?);
+    let is_key = |(table, column): &(String, String)| {
+        let table = schema.tables_by_storage.get(table).filter(|table| table.is_ordinary());
+        table.is_some_and(|table| {
+            find_part(&schema, &table.name, column, false) == TablePart::Rows
+                || table.columns.iter().any(|each| each.name == *column && each.is_primary_key)
+        })
+    };
+    let has_conflict_clause = |sql: &str| {
+        tokenize(sql).any(|token| token.is_keyword("CONFLICT") || token.is_keyword("IGNORE"))
+    };
+    let accesses = &prepared.accesses;
+    let is_delete = matches!(accesses.target, Some((TableAction::Delete, _)));
+    let source_count = tokenize(sql).filter(|token| token.is_keyword("FROM")).count();
+    let mut definitions = list_definitions(session, "type = 'table'")?;
+    definitions.retain(|(table, _)| accesses.written_tables.contains(table));
+    Ok(accesses.contexts.is_empty()
+        && source_count == usize::from(is_delete)
+        && accesses.read_columns.iter().all(is_key)
+        && !has_conflict_clause(sql)
+        && !definitions.iter().any(|(_, sql)| has_conflict_clause(sql)))
+}
+
 impl<S: PageSource + 'static> Connection<S> {
+    /// Returns whether `script` stores the same values in a row on every snapshot that has this schema.
+    pub fn has_constant_changes(&mut self, script: &Script) -> Result<bool> {
+        if may_change_schema(script) {
+            return Ok(false);
+        }
+        self.begin_transaction(&Script::default(), &RunOptions::default())?;
+        let result = self.run_in_environment(|connection| {
+            script.statements.iter().try_fold(true, |is_constant, statement| {
+                // A pragma can take effect while it is compiled.
+                Ok(is_constant
+                    && find_verb(&statement.sql) != Verb::Pragma
+                    && reads_only_keys(&mut connection.session, &statement.sql)?)
+            })
+        });
+        self.rollback_transaction();
+        result
+    }
+
     /// Returns what `script` and its read token can access. It must not change the schema.
     pub fn list_accesses(&mut self, script: &Script) -> Result<ScriptAccesses> {
         let queries = script.based_on.iter().flat_map(|token| &token.queries);
