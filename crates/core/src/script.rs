@@ -10,6 +10,7 @@ mod derived;
 mod effects;
 mod expectation;
 mod keys;
+mod origins;
 pub mod random_keys;
 mod read_token;
 mod row_change;
@@ -30,6 +31,7 @@ pub use expectation::{
     ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
 };
 pub use keys::*;
+pub use origins::{InsertOrigin, OriginRowids, RowidOrigins};
 pub use read_token::{ReadToken, TokenQuery};
 pub use row_change::{
     AssignedRowid, BoxedChangeDetails, ChangeDetails, ChangeSource, RowChange, RowChangeKind,
@@ -129,6 +131,7 @@ impl Script {
         };
         if self.is_recorded() {
             script.set_shown_inserts(Vec::new());
+            script.set_rowid_origins(None);
         }
         let queries = script.based_on.iter_mut().flat_map(|token| &mut token.queries);
         for statement in script.statements.iter_mut().chain(queries.map(|q| &mut q.statement)) {

@@ -12,8 +12,17 @@ typedef struct {
   int code;
 } LazypageLookup;
 
+/* InsertOrigin in crates/core/src/script/origins.rs. */
+typedef struct {
+  u32 values_index;
+  u32 trigger_hash;
+} LazypageOrigin;
+
+static LazypageOrigin lazypageFindRowidOrigin(Vdbe *, const Op *);
+
 struct LazypageHooks {
-  int (*choose_rowid)(void *, Pgno root_page, int is_direct, LazypageLookup *, i64 *rowid);
+  int (*choose_rowid)(void *, Pgno root_page, const LazypageOrigin *, int is_direct,
+                      LazypageLookup *, i64 *rowid);
   void (*report_rowid)(void *, Pgno root_page, i64 rowid);
   void (*report_virtual_update)(void *, const char *table, int argument_count,
                                 sqlite3_value **arguments, int is_direct, int is_replace);
@@ -35,13 +44,14 @@ int lazypage_sqlite3_look_up_rowid(LazypageLookup *lookup, i64 rowid) {
 }
 
 /* Sets is_chosen, and if so rowid. */
-static int lazypageNewRowid(sqlite3 *db, BtCursor *cursor, Pgno root_page, int is_direct,
-                            i64 *rowid, int *is_chosen) {
+static int lazypageNewRowid(Vdbe *vdbe, const Op *op, BtCursor *cursor, i64 *rowid, int *is_chosen) {
+  sqlite3 *db = vdbe->db;
   LazypageLookup lookup = {cursor, SQLITE_OK};
   int result = LAZYPAGE_ROWID_NATIVE;
   if (db->pLazypageHooks) {
-    result = db->pLazypageHooks->choose_rowid(db->pPreUpdateArg, root_page, is_direct, &lookup,
-                                              rowid);
+    LazypageOrigin origin = lazypageFindRowidOrigin(vdbe, op);
+    result = db->pLazypageHooks->choose_rowid(db->pPreUpdateArg, cursor->pgnoRoot, &origin,
+                                              vdbe->pFrame == 0, &lookup, rowid);
   }
   *is_chosen = result == LAZYPAGE_ROWID_CHOSEN;
   return result == LAZYPAGE_ROWID_ERROR && lookup.code == SQLITE_OK ? SQLITE_ERROR : lookup.code;

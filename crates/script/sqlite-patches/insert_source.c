@@ -193,6 +193,27 @@ static void lazypageDescribeOrigin(LazypageInsertSource *source, Vdbe *vdbe) {
   }
 }
 
+/* Returns the origin of the row for which `op` of `vdbe` requests a rowid. */
+static LazypageOrigin lazypageFindRowidOrigin(Vdbe *vdbe, const Op *op) {
+  LazypageInsertSource source = {.has_values_clause = 1};
+  LazypageOrigin origin = {0, 0};
+  int address;
+  /* A virtual table stores a row with statements of its own. */
+  if (vdbe->db->lazypageVirtualUpdate) {
+    op = vdbe->db->lazypageVirtualUpdate;
+    vdbe = vdbe->db->lazypageVirtualWriter;
+  }
+  lazypageDescribeOrigin(&source, vdbe);
+  origin.values_index = (u32)(source.values_index - (source.values_index > 0));
+  if (vdbe->pFrame == 0) return origin;
+  for (address = 0; address < MIN(op - vdbe->aOp, LAZYPAGE_MAX_SCANNED_OP_COUNT); address++) {
+    int opcode = vdbe->aOp[address].opcode;
+    source.trigger_hash += opcode == OP_NewRowid || opcode == OP_VUpdate;
+  }
+  origin.trigger_hash = (u32)(source.trigger_hash % 0xFFFFFFFF) + 1;
+  return origin;
+}
+
 /* The output fields of `source` must be zero. */
 void lazypage_sqlite3_describe_insert(sqlite3 *db, LazypageInsertSource *source) {
   PreUpdate *update = db->pPreUpdate;

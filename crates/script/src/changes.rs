@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lazypage_core::script::write_set::find_long_integers;
-use lazypage_core::script::{Conflict, ConflictKind, RowFate, Script, is_placeholder};
+use lazypage_core::script::{
+    Conflict, ConflictKind, InsertOrigin, RowFate, Script, is_placeholder,
+};
 use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
 use crate::authorizer::{Accesses, check_table_permission};
@@ -13,7 +15,7 @@ use crate::effects::EffectTracker;
 use crate::identity::RowIdentities;
 use crate::keys::KeyRecorder;
 use crate::parents::ParentRowids;
-use crate::rowids::RowidAssigner;
+use crate::rowids::{RowidAssigner, RowidRule};
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
 use crate::version1::Version1Comparison;
@@ -166,21 +168,19 @@ impl ChangeTracker {
     pub fn choose_rowid(
         &mut self,
         root_page: u32,
+        origin: InsertOrigin,
         is_direct: bool,
         is_taken: impl FnMut(i64) -> Result<bool>,
     ) -> Result<Option<i64>> {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return Ok(None) };
-        let is_avoided =
-            |rowid| self.effects.as_ref().is_some_and(|it| it.is_rowid_avoided(table, rowid));
-        let is_surplus = !is_direct
-            && self.effects.as_ref().is_some_and(|it| it.has_shown_only_values_clause(table));
-        let rowid = self.rowids.choose_rowid(table, is_surplus, is_taken, is_avoided)?;
-        if let Some((effects, rowid)) = self.effects.as_mut().zip(rowid)
-            && !table.is_ordinary()
-        {
-            effects.add_virtual_rowid(root_page, rowid);
-        }
+        let Some(effects) = &mut self.effects else {
+            return self.rowids.choose_rowid(table, RowidRule::ByPosition, is_taken, |_| false);
+        };
+        let rule = effects.select_rowid_rule(table, origin, is_direct);
+        let is_avoided = |rowid| effects.is_rowid_avoided(table, rule, rowid);
+        let rowid = self.rowids.choose_rowid(table, rule, is_taken, is_avoided)?;
+        rowid.inspect(|rowid| effects.add_chosen_rowid(table, rule, *rowid));
         Ok(rowid)
     }
 

@@ -13,9 +13,9 @@ use lazypage_vfs::{
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use crate::budget::{CpuMeter, PageReadTimer};
-use crate::effects::KeptRowids;
 use crate::overlay::LayeredSource;
 use crate::session::Session;
+use crate::shown_inserts::KeptRowids;
 use crate::sqlite::{Handle, ValueRef, allocator, stack};
 use crate::transaction::{RowUse, Transaction};
 use crate::{
@@ -152,7 +152,7 @@ impl<S: PageSource + 'static> Connection<S> {
             if let Some(effects) =
                 &mut connection.session.handle.callbacks.tracker.borrow_mut().effects
             {
-                effects.kept_rowids.clone_from(kept_rowids);
+                effects.shown_inserts.kept_rowids.clone_from(kept_rowids);
             }
             let mut results = Vec::new();
             for (index, statement) in script.statements.iter().enumerate() {

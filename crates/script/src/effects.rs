@@ -1,28 +1,27 @@
-//! Computes the [`RunEffects`] of a transaction, and finds the rows that would take a rowid which the
-//! device has shown for another row.
+//! Computes the [`RunEffects`] of a transaction, and the names of the rows that it shows.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 
 use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{
-    MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert, ShownRow,
-    TableEffects, hash_name, is_placeholder,
+    InsertOrigin, MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert,
+    ShownRow, TableEffects, hash_name, is_placeholder,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::{RowEvent, RowImage};
 use crate::lexer::Verb;
+use crate::origins::{InsertSite, ScriptOrigins};
 use crate::random_keys::{
     RandomKeyTracker, RandomRow, StoredValue, UnclassifiedValues, iterate_stored_values,
 };
+use crate::rowids::RowidRule;
 use crate::schema::{Table, unquote_token};
+use crate::shown_inserts::{KeptRowids, ShownInsertTracker};
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
 use crate::{RunMode, RunOptions};
-
-/// By [`ShownInsert::location`]: the reserved rowids that stay in use there. All others are avoided.
-pub type KeptRowids = BTreeMap<ShortHash, Vec<i64>>;
 
 pub fn shorten_hash(hash: u64) -> ShortHash {
     (hash as u32).to_le_bytes()
@@ -46,14 +45,11 @@ pub struct InsertSource {
 }
 
 struct InsertedRow {
-    rowid: i64,
     rowid_name: Option<RowName>,
     random_row: Option<RandomRow>,
     /// Covers its key, its origin and the keys of its source rows. Without those, it is `value_hash`.
     identity: u64,
     value_hash: u64,
-    /// Like `value_hash`, without the rowid.
-    content_hash: u64,
     is_direct: bool,
 }
 
@@ -64,7 +60,6 @@ struct InsertGroup {
     row_count: usize,
     /// The sums of both [`ShownRow::hashes`].
     digests: [u64; 2],
-    has_reserved_rowid: bool,
 }
 
 #[derive(Default)]
@@ -99,10 +94,13 @@ pub struct EffectTracker {
     /// By root page: the lowest and highest id that the running statement has chosen in a virtual table.
     virtual_rowids: BTreeMap<u32, (i64, i64)>,
     shown_rows: Vec<ShownRow>,
-    shown_inserts: BTreeMap<ShortHash, ShownInsert>,
+    pub shown_inserts: ShownInsertTracker,
     /// Whether an earlier run has recorded `shown_inserts`, even if it is empty.
     has_listed_inserts: bool,
-    pub kept_rowids: KeptRowids,
+    /// By root page and rowid: the [`ShownInsert::location`] of each row that is about to be inserted.
+    /// Absent unless rowids are assigned by origin.
+    pending_locations: Option<BTreeMap<(u32, i64), ShortHash>>,
+    inverts_random_numbers: bool,
     /// Describes the next insert, unless no hook reports it.
     insert_source: Option<InsertSource>,
     /// Covers the columns of the latest insert into a virtual table, which need not store them.
@@ -122,6 +120,11 @@ pub struct TrackedEffects {
 
 pub fn add_digests(sums: &mut [u64; 2], digests: [u64; 2]) {
     *sums = [0, 1].map(|index| sums[index].wrapping_add(digests[index]));
+}
+
+/// Returns the [`InsertSite::location`] of `table`.
+fn locate_table(table: ShortHash, statement_hash: u64) -> ShortHash {
+    shorten_hash(xxh3_64_with_seed(&table, statement_hash))
 }
 
 fn hash_row_key(table: &Table, image: &RowImage<'_>, rowid: i64, seed: u64) -> u64 {
@@ -150,9 +153,6 @@ fn hash_assigned_values(event: &RowEvent<'_>, seed: u64) -> u64 {
 impl EffectTracker {
     /// Returns `None` for a run that no commit is compared with.
     pub fn new(script: &Script, options: &RunOptions) -> Option<Self> {
-        // The rowids of a `checked` write are part of its expectations.
-        let shown =
-            script.get_shown_inserts().iter().filter(|_| options.mode != RunMode::RecordChecked);
         (options.mode != RunMode::Plain).then(|| Self {
             is_recording: options.mode.is_recording(),
             lacks_expectations: options.mode == RunMode::Verify
@@ -160,7 +160,9 @@ impl EffectTracker {
                 && script.statements.iter().any(|statement| statement.expect.is_none()),
             lacks_read_token: options.mode == RunMode::Verify && script.based_on.is_none(),
             has_listed_inserts: script.has_listed_inserts() && !options.mode.is_recording(),
-            shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),
+            shown_inserts: ShownInsertTracker::new(script, options),
+            pending_locations: ScriptOrigins::is_used(script, options).then(BTreeMap::new),
+            inverts_random_numbers: options.inverts_random_numbers,
             ..Self::default()
         })
     }
@@ -169,6 +171,7 @@ impl EffectTracker {
         let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
         self.groups.clear();
         self.virtual_rowids.clear();
+        self.pending_locations.iter_mut().for_each(BTreeMap::clear);
         (self.insert_source, self.document_hash) = (None, 0);
         let filled_tables = accesses.created_tables.iter().filter(|_| accesses.has_select);
         self.unreported_tables.extend(filled_tables.map(|name| hash_name(name)));
@@ -181,37 +184,67 @@ impl EffectTracker {
             xxh3_64_with_seed(step.statement.sql.as_bytes(), step.location.index as u64);
     }
 
-    fn locate_insert(&self, table: ShortHash) -> ShortHash {
-        shorten_hash(xxh3_64_with_seed(&table, self.statement_hash))
+    /// Returns the [`ShownInsert::location`] of a row of `table` that gets its id by `rule`.
+    fn locate_insert(&self, table: &Table, rule: RowidRule) -> ShortHash {
+        let RowidRule::ByOrigin(InsertSite { location, origin, .. }) = rule else {
+            return locate_table(hash_name(&table.name), self.statement_hash);
+        };
+        let seed = u64::from(origin.values_index) << 32 | u64::from(origin.trigger_hash);
+        shorten_hash(xxh3_64_with_seed(&location, seed))
+    }
+
+    /// Returns the rule for the next row of `table`.
+    pub fn select_rowid_rule(
+        &self,
+        table: &Table,
+        mut origin: InsertOrigin,
+        is_direct: bool,
+    ) -> RowidRule {
+        let location = self.locate_insert(table, RowidRule::ByPosition);
+        let is_values_table = self.is_of_values_clause(table, true);
+        if self.pending_locations.is_some() {
+            // SQLite counts the rows of a SELECT in the same register.
+            origin.values_index *= u32::from(self.values_table.is_some());
+            return RowidRule::ByOrigin(InsertSite { location, origin, is_values_table });
+        }
+        // Release 0.3.0 has listed the location unless only the VALUES clause got reserved ids.
+        let is_surplus = !is_direct
+            && is_values_table
+            && self.has_listed_inserts
+            && !self.shown_inserts.contains_location(location);
+        if is_surplus { RowidRule::Surplus } else { RowidRule::ByPosition }
     }
 
     /// Returns whether the next row of `table` must not receive the reserved `rowid`.
-    pub fn is_rowid_avoided(&self, table: &Table, rowid: i64) -> bool {
-        !self.kept_rowids.is_empty()
-            && (self.kept_rowids.get(&self.locate_insert(hash_name(&table.name))))
+    pub fn is_rowid_avoided(&self, table: &Table, rule: RowidRule, rowid: i64) -> bool {
+        let kept_rowids = &self.shown_inserts.kept_rowids;
+        !kept_rowids.is_empty()
+            && (kept_rowids.get(&self.locate_insert(table, rule)))
                 .is_some_and(|kept| !kept.contains(&rowid))
     }
 
-    /// Returns whether the device has given the statement's reserved rowids in `table` only to rows of
-    /// its VALUES clause.
-    pub fn has_shown_only_values_clause(&self, table: &Table) -> bool {
-        self.has_listed_inserts
-            && self.is_of_values_clause(table, true)
-            && !self.shown_inserts.contains_key(&self.locate_insert(hash_name(&table.name)))
-    }
-
-    pub fn add_random_number(&mut self, number: u64) {
+    /// Receives the next `number` of the generator, and returns the one that the SQL gets.
+    pub fn draw_random_number(&mut self, number: u64) -> u64 {
+        let number = if self.inverts_random_numbers { !number } else { number };
         self.random_keys.add_number(number, self.is_recording);
+        number
     }
 
     pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
         self.native_rowids.insert(root_page, rowid);
     }
 
-    /// Receives a chosen id. The rows of an R*Tree are reported only after the last one.
-    pub fn add_virtual_rowid(&mut self, root_page: u32, rowid: i64) {
-        let (lowest, highest) = self.virtual_rowids.entry(root_page).or_insert((rowid, rowid));
-        (*lowest, *highest) = (rowid.min(*lowest), rowid.max(*highest));
+    /// Receives the id that `rule` has chosen. The rows of an R*Tree are reported only after the last one.
+    pub fn add_chosen_rowid(&mut self, table: &Table, rule: RowidRule, rowid: i64) {
+        let location = self.locate_insert(table, rule);
+        if let Some(locations) = &mut self.pending_locations {
+            locations.insert((table.root_page, rowid), location);
+        }
+        if !table.is_ordinary() {
+            let (lowest, highest) =
+                self.virtual_rowids.entry(table.root_page).or_insert((rowid, rowid));
+            (*lowest, *highest) = (rowid.min(*lowest), rowid.max(*highest));
+        }
     }
 
     fn is_of_values_clause(&self, table: &Table, is_direct: bool) -> bool {
@@ -290,7 +323,14 @@ impl EffectTracker {
         let identity = if source.lacks_keys == 0 { key_hash } else { value_hash };
         let hashes = [identity, value_hash];
         add_digests(&mut group.digests, hashes);
-        group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
+        let location = match &mut self.pending_locations {
+            Some(locations) => locations.remove(&(table.root_page, rowid)),
+            None => Some(locate_table(table_hash, self.statement_hash)),
+        };
+        if let Some(location) = location.filter(|_| !is_of_values_clause) {
+            let is_reserved = is_reserved == Some(true) && has_final_rowid;
+            self.shown_inserts.add_row(location, new, is_reserved);
+        }
         let has_chosen_rowid = has_final_rowid && !is_assigned && table.rowid_alias.is_some();
         let iterate_values = || {
             iterate_stored_values(event, source.unique_columns, has_chosen_rowid.then_some(rowid))
@@ -313,16 +353,10 @@ impl EffectTracker {
                 false => is_of_values_clause.then_some(RowName::ExplicitRowid(rowid)),
             };
             group.first_rows.push(InsertedRow {
-                rowid,
                 rowid_name: rowid_name.filter(|_| has_final_rowid),
                 random_row,
                 identity,
                 value_hash,
-                content_hash: (new
-                    .values
-                    .iter()
-                    .filter(|value| !is_of_values_clause && **value != ValueRef::Null))
-                .fold(0, |hash, value| value.compute_hash(hash)),
                 is_direct,
             });
         }
@@ -415,10 +449,8 @@ impl EffectTracker {
     }
 
     pub fn end_statement(&mut self, step: &Step<'_>) {
+        self.shown_inserts.end_statement(step.expected.is_some());
         for ((table, is_of_values_clause), group) in std::mem::take(&mut self.groups) {
-            if !is_of_values_clause && group.has_reserved_rowid {
-                self.compare_shown_insert(table, &group, step.expected.is_some());
-            }
             let state = self.tables.entry(table).or_default();
             let hashed_count = MAX_HASHED_ROW_COUNT.saturating_sub(state.insert_count);
             state.insert_count += group.row_count;
@@ -441,34 +473,6 @@ impl EffectTracker {
                     hashes,
                 }));
             }
-        }
-    }
-
-    /// Records `group`, or else compares it with the recorded one.
-    fn compare_shown_insert(&mut self, table: ShortHash, group: &InsertGroup, is_verified: bool) {
-        let (location, row_count) = (self.locate_insert(table), group.row_count as u64);
-        let rows = group.first_rows.iter().map(|row| (row.rowid, shorten_hash(row.content_hash)));
-        let Some(shown) = self.shown_inserts.get(&location) else {
-            if self.is_recording {
-                let row_hashes = rows.map(|(_, hash)| hash).collect();
-                self.shown_inserts
-                    .insert(location, ShownInsert { location, row_hashes, row_count });
-            }
-            return;
-        };
-        // As many rows as were shown are the same rows, perhaps edited, unless one has moved.
-        let mut pairs = rows.clone().zip(&shown.row_hashes);
-        let has_same_rows = group.first_rows.len() == shown.row_hashes.len()
-            && pairs.all(|((_, own), other)| own == *other || !shown.row_hashes.contains(&own));
-        if is_verified || (has_same_rows && group.row_count as u64 == shown.row_count) {
-            return;
-        }
-        let kept = rows.zip(&shown.row_hashes).filter(|((_, own), other)| own == *other);
-        let kept: Vec<_> = kept.map(|((rowid, _), _)| rowid).collect();
-        // If one run has only lost or gained rows at its end, no rowid has moved.
-        let common_count = group.first_rows.len().min(shown.row_hashes.len());
-        if kept.len() < common_count || common_count == MAX_HASHED_ROW_COUNT {
-            self.kept_rowids.entry(location).or_insert(kept);
         }
     }
 
@@ -495,12 +499,13 @@ impl EffectTracker {
         };
         let (random_names, unclassified_values) = self.random_keys.into_names();
         self.shown_rows.extend(random_names);
+        let (shown_inserts, kept_rowids) = self.shown_inserts.into_results();
         TrackedEffects {
             unclassified_values,
             effects: self.unreported_tables.is_empty().then(|| Box::new(effects)),
             shown_rows: self.shown_rows,
-            shown_inserts: self.shown_inserts.into_values().collect(),
-            kept_rowids: self.kept_rowids,
+            shown_inserts,
+            kept_rowids,
         }
     }
 }

@@ -142,6 +142,9 @@ pub struct RunOptions {
     /// Without a sandbox: fails with `LimitExceeded` above this size of the returned rows.
     #[serde(skip)]
     pub max_output_bytes: Option<usize>,
+    /// Inverts each bit of the random numbers, for a run that shows which values depend on them.
+    #[serde(skip)]
+    pub inverts_random_numbers: bool,
     /// For the replay of a committed write: its [`Rows::sequential_rowids`], which replace placeholders.
     #[serde(skip)]
     pub committed_numbers: Vec<(String, Range<i64>)>,
@@ -200,7 +203,7 @@ pub struct Execution {
     pub shown_rows: Vec<ShownRow>,
     /// Further names of its rows, if they are random.
     pub unclassified_values: crate::UnclassifiedValues,
-    pub(crate) kept_rowids: crate::effects::KeptRowids,
+    pub(crate) kept_rowids: crate::shown_inserts::KeptRowids,
 }
 
 /// Returns whether `error` is the script's own result on this snapshot, and so a final outcome.

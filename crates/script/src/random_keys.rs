@@ -1,7 +1,8 @@
 //! Finds the values that a transaction has made from `random()` or `randomblob()`, and their rows.
 //!
 //! Random numbers are drawn by position, so a run on other data can give them to other rows. A value
-//! is random if it contains a part of such a number, or if a run with another seed does not store it.
+//! is random if it contains a part of such a number, or if a run with other random numbers
+//! does not store it in the same row and column.
 //! Its name is valid only if the commit has stored the same value in the same row.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -10,7 +11,7 @@ use lazypage_core::script::random_keys::{
     compute_long_bytes_key, iterate_byte_fragments, iterate_digit_fragments,
     iterate_final_fragments,
 };
-use lazypage_core::script::{RowName, ShortHash, ShownRow, hash_name};
+use lazypage_core::script::{RowName, Script, ShortHash, ShownRow, hash_name};
 
 use crate::changes::RowEvent;
 use crate::effects::{add_digests, combine_hashes, iterate_assigned_values, shorten_hash};
@@ -73,27 +74,50 @@ fn is_short(value: ValueRef<'_>) -> bool {
     }
 }
 
-/// The values of a run that only a run with another seed can show to be random.
+/// A value that is not known to be random.
+#[derive(Debug)]
+struct UnclassifiedValue {
+    row: ShownRow,
+    /// Its member of [`UnclassifiedValues::names`].
+    original_name: RowName,
+    /// Its member of [`UnclassifiedValues::positions`], with its name for a write that reads its column.
+    position: Option<(u64, RowName)>,
+}
+
+/// The values of a run that only runs with other random numbers can show to be random.
 #[derive(Debug, Default)]
 pub struct UnclassifiedValues {
-    /// Each with the member of `names` that the other run lacks if the value is random.
-    rows: Vec<(ShownRow, RowName)>,
+    values: Vec<UnclassifiedValue>,
     /// The names of all examined values, also the recognized ones.
     names: HashSet<RowName>,
+    /// For each listed value, a hash that also covers its table, the index of its row and its column.
+    positions: HashSet<u64>,
     needs_other_run: bool,
 }
 
 impl UnclassifiedValues {
-    /// Returns whether another run is unnecessary.
+    /// Returns whether other runs are unnecessary.
     pub fn is_empty(&self) -> bool {
         !self.needs_other_run
     }
 
-    /// Returns those that `other_run`, which had another seed, has not stored. Without that run, all
-    /// count as random.
-    pub fn select_random_values(self, other_run: Option<&Self>) -> Vec<ShownRow> {
-        let is_random = |name| other_run.is_none_or(|other| !other.names.contains(&name));
-        self.rows.into_iter().filter_map(|(row, name)| is_random(name).then_some(row)).collect()
+    /// Returns those that one of `other_runs` of `script` has not stored in the same position. A run
+    /// that has failed has stored nothing.
+    pub fn select_random_values(self, script: &Script, other_runs: &[Self]) -> Vec<ShownRow> {
+        let stated_keys = script.list_stated_keys();
+        let is_stated = |name| matches!(name, RowName::RandomKey(key) if stated_keys.binary_search(&key).is_ok());
+        let select_row = |UnclassifiedValue { row, original_name, position }| {
+            if other_runs.iter().any(|run| !run.names.contains(&original_name))
+                && !is_stated(row.name)
+            {
+                return Some(row);
+            }
+            // The value occurs whatever the random numbers are, so it has other meanings too.
+            let (hash, name) = position?;
+            let has_moved = other_runs.iter().any(|run| !run.positions.contains(&hash));
+            has_moved.then_some(ShownRow { name, ..row })
+        };
+        self.values.into_iter().filter_map(select_row).collect()
     }
 }
 
@@ -145,6 +169,8 @@ struct ValueName {
     hash_index: usize,
     /// Unless the value is known to be random: its member of [`UnclassifiedValues::names`].
     unclassified_name: Option<RowName>,
+    /// Its name if other rows can have the value too. Absent for a foreign key.
+    column_name: Option<RowName>,
 }
 
 /// An insert or update that follows a random number of its transaction.
@@ -293,7 +319,8 @@ impl RandomKeyTracker {
             let is_random = is_recognized || (is_known && is_original);
             self.unclassified.needs_other_run |= !is_random && !is_fixed;
             let unclassified_name = (!is_random).then_some(original_name);
-            row.names.push(ValueName { name, hash_index, unclassified_name });
+            let column_name = if column.is_some() { copy_name } else { Some(name) };
+            row.names.push(ValueName { name, hash_index, unclassified_name, column_name });
         }
     }
 
@@ -309,13 +336,24 @@ impl RandomKeyTracker {
         let add_identity = |value_hash: &u64| shorten_hash(combine_hashes(identity, *value_hash));
         let state = self.tables.entry(table).or_default();
         state.listed_count += 1;
-        for ValueName { name, hash_index, unclassified_name } in row.names {
+        let row_hash = combine_hashes(u32::from_le_bytes(table).into(), state.listed_count);
+        let hash_position = |index: &usize| {
+            combine_hashes(row_hash.wrapping_add(*index as u64), row.value_hashes[index])
+        };
+        if self.is_recording {
+            self.unclassified.positions.extend(row.value_hashes.keys().map(hash_position));
+        }
+        for ValueName { name, hash_index, unclassified_name, column_name } in row.names {
             let hash = add_identity(&row.value_hashes[&hash_index]);
             let hashes = [hash, content_hash.map_or(hash, shorten_hash)];
             let shown = ShownRow { name, table, is_direct: row.is_direct, hashes };
             state.columns.entry(hash_index).or_default().has_key |= unclassified_name.is_none();
             match unclassified_name {
-                Some(name) => self.unclassified.rows.push((shown, name)),
+                Some(original_name) => self.unclassified.values.push(UnclassifiedValue {
+                    row: shown,
+                    original_name,
+                    position: column_name.map(|name| (hash_position(&hash_index), name)),
+                }),
                 None => self.shown_rows.push(shown),
             }
         }
@@ -337,7 +375,11 @@ impl RandomKeyTracker {
             self.unclassified.needs_other_run |= !column.has_key;
             match column.has_key {
                 true => self.shown_rows.push(shown),
-                false => self.unclassified.rows.push((shown, name)),
+                false => self.unclassified.values.push(UnclassifiedValue {
+                    row: shown,
+                    original_name: name,
+                    position: None,
+                }),
             }
         }
         let digests = state.columns.values().map(|column| column.digests[0]);

@@ -1,24 +1,36 @@
 //! Chooses the rowids that SQLite would assign in a `checked`, `script` or queued `strict` write.
 //!
-//! Invariant: the id of a row depends only on the script, on its statement, and on how many rows
-//! that statement has inserted into the same table before, apart from those of triggers that the device
-//! has not shown. Only substitutes, ids in the surplus lane and numbers of sequential tables depend on the data.
+//! Invariant: the id of a row depends only on the script, on its statement and origin, and on how many
+//! rows that origin has inserted into the same table before. Only substitutes, ids in the surplus lane
+//! and numbers of sequential tables depend on the data.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use lazypage_core::script::write_set::compute_rowid_key;
 use lazypage_core::script::{
-    AssignedRowid, ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource,
-    Rows, Script, Statement, Value, convert_to_placeholder, is_placeholder,
+    AssignedRowid, ColumnTag, Conflict, ConflictKind, OriginRowids, RowidAllocator, RowidSequence,
+    RowidSource, Rows, Script, Statement, Value, convert_to_placeholder, is_placeholder,
 };
 use lazypage_core::{Error, Result};
 
+use crate::origins::{InsertSite, ScriptOrigins, TableOrigins};
 use crate::schema::Table;
 use crate::{RunMode, RunOptions};
 
 /// The table that names the tables whose rowids are assigned at commit.
 pub const SEQUENTIAL_TABLE: &str = "lazypage_sequential_table";
+
+/// Selects the reserved id of a row.
+#[derive(Clone, Copy)]
+pub enum RowidRule {
+    /// The next one of its origin.
+    ByOrigin(InsertSite),
+    /// For a script without origins: the next one of its statement.
+    ByPosition,
+    /// For such a script: none, so that the next row receives that one.
+    Surplus,
+}
 
 /// The assignments of the running statement in one table.
 struct TableCursor {
@@ -26,6 +38,7 @@ struct TableCursor {
     row_count: u64,
     /// The latest id, and whether it is from the reservation.
     latest: Option<(i64, bool)>,
+    origins: Option<TableOrigins>,
 }
 
 /// The assignments of one transaction. The default keeps SQLite's rule.
@@ -61,6 +74,11 @@ pub struct RowidAssigner {
     /// [`Statement::rowid_count`](lazypage_core::script::Statement::rowid_count).
     recorded_count: Option<u32>,
     cursors: Vec<TableCursor>,
+    origins: Option<ScriptOrigins>,
+    /// Whether the run records expectations, which cover its rowids.
+    is_checked: bool,
+    /// Whether an earlier run has listed the origins of the running statement, which has no expectation.
+    follows_origins: bool,
     /// By table and row index: the ids that the running statement's origin lists, if it does.
     explicit_rowids: Option<HashMap<(String, u64), i64>>,
     /// The ids that the origin of any statement lists. The surplus lane skips them.
@@ -86,6 +104,8 @@ impl RowidAssigner {
             allocator,
             lists_final_tables,
             uses_native_numbers: options.is_strict || script.has_native_numbers,
+            origins: ScriptOrigins::new(script, options),
+            is_checked: options.mode == RunMode::RecordChecked,
             committed_numbers: options.committed_numbers.clone(),
             is_commit: options.mode == RunMode::Verify,
             ..Self::default()
@@ -102,9 +122,16 @@ impl RowidAssigner {
         self.sequence.clone().map_or(RowidSource::Native, RowidSequence::into_source)
     }
 
+    /// Returns the value for the recorded script.
+    pub fn list_origins(&self) -> Option<Vec<OriginRowids>> {
+        self.origins.as_ref().map(ScriptOrigins::list_rowids)
+    }
+
     /// Starts a statement. An earlier one that was not ended leaves its ids to it.
     pub fn begin_statement(&mut self, statement: &Statement) {
         self.recorded_count = statement.rowid_count;
+        self.follows_origins =
+            statement.rowid_count.is_some() && statement.expect.is_none() && !self.is_checked;
         let origin = statement.origin.as_ref().filter(|origin| origin.has_explicit_rowids);
         self.explicit_rowids = origin.map(|origin| {
             let rowids = origin.rowids.iter();
@@ -115,7 +142,12 @@ impl RowidAssigner {
 
     /// Moves past the statement's ids, and returns their number.
     pub fn end_statement(&mut self) -> u32 {
-        let row_count = self.cursors.drain(..).map(|cursor| cursor.row_count).max().unwrap_or(0);
+        let row_count = self.cursors.iter().map(|cursor| cursor.row_count).max().unwrap_or(0);
+        for cursor in self.cursors.drain(..) {
+            if let Some((origins, table)) = self.origins.as_mut().zip(cursor.origins) {
+                origins.end_table(table);
+            }
+        }
         let count = self.recorded_count.take().unwrap_or(row_count.try_into().unwrap_or(u32::MAX));
         self.first_position += u64::from(count);
         count
@@ -141,11 +173,11 @@ impl RowidAssigner {
     ///
     /// SQLite inserts it without a uniqueness check, which would replace a row and corrupt its
     /// indexes. So `is_taken` has been false for it. `is_avoided` selects the reserved ids that the
-    /// device has shown for other rows. A row that `is_surplus` leaves the next reserved id to the next row.
+    /// device has shown for other rows.
     pub fn choose_rowid(
         &mut self,
         table: &Table,
-        is_surplus: bool,
+        rule: RowidRule,
         mut is_taken: impl FnMut(i64) -> Result<bool>,
         is_avoided: impl Fn(i64) -> bool,
     ) -> Result<Option<i64>> {
@@ -158,12 +190,12 @@ impl RowidAssigner {
         let root_page = table.root_page;
         let index = self.cursors.iter().position(|cursor| cursor.root_page == root_page);
         let index = index.unwrap_or_else(|| {
-            self.cursors.push(TableCursor { root_page, row_count: 0, latest: None });
+            self.cursors.push(TableCursor { root_page, row_count: 0, latest: None, origins: None });
             self.cursors.len() - 1
         });
         let cursor = &mut self.cursors[index];
-        let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
-        let is_surplus = is_surplus
+        let row_index = cursor.row_count;
+        let is_surplus = matches!(rule, RowidRule::Surplus)
             && !is_sequential
             && self.recorded_count.is_some()
             && self.explicit_rowids.is_none();
@@ -191,6 +223,12 @@ impl RowidAssigner {
         }
         let convert_rowid =
             |rowid| if is_sequential { convert_to_placeholder(rowid) } else { rowid };
+        let reserved_index = match (rule, &self.origins) {
+            (RowidRule::ByOrigin(site), Some(origins)) if !is_sequential => (cursor.origins)
+                .get_or_insert_with(|| origins.begin_table(&site, self.follows_origins))
+                .take_index(&site, row_index),
+            _ => (!is_surplus).then_some(row_index),
+        };
         let (mut reserved_rowid, mut is_reserved) = (None, true);
         if let Some(rowids) = &self.explicit_rowids {
             reserved_rowid = rowids.get(&(table.name.clone(), row_index)).copied();
@@ -202,7 +240,10 @@ impl RowidAssigner {
             if !reserved_rowid.is_none_or(is_assignable) {
                 return Err(create_conflict(ConflictKind::RowsChanged, table, None));
             }
-        } else if !is_surplus && self.recorded_count.is_none_or(|count| row_index < count.into()) {
+        } else if let Some(index) = reserved_index
+            && self.recorded_count.is_none_or(|count| index < count.into())
+        {
+            let position = self.first_position + index;
             if let Some(allocator) = &self.allocator
                 && sequence.get_reserved_rowid(position).is_none()
             {

@@ -164,6 +164,7 @@ impl Transaction {
             script.rowids = tracker.rowids.get_source();
             script.has_native_numbers = tracker.rowids.has_native_numbers;
             script.set_shown_inserts(tracked.shown_inserts);
+            script.set_rowid_origins(tracker.rowids.list_origins());
             script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
             let has_placeholder = tracker.rowids.has_sequential_rowid();
             *script.write_set =

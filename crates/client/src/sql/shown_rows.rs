@@ -24,9 +24,15 @@ impl Session {
         let values = std::mem::take(&mut execution.unclassified_values);
         // A `strict` write can call functions of the application, and never runs on other rows.
         if !values.is_empty() && script.rowids != RowidSource::Native {
-            let other_run = self.run_with_other_seed(script).ok();
-            let other_values = other_run.as_ref().map(|run| &run.unclassified_values);
-            rows.extend(values.select_random_values(other_values));
+            // Another seed repeats one of k possible values with a probability of 1 / k. Inverted
+            // numbers differ in each bit, in their sign and in each remainder of their absolute value.
+            let other_runs = [(script.seed, true), (script.seed ^ SEED_DIFFERENCE, false)].map(
+                |(seed, is_inverted)| {
+                    let run = self.run_with_other_numbers(script, seed, is_inverted);
+                    run.map(|run| run.unclassified_values).unwrap_or_default()
+                },
+            );
+            rows.extend(values.select_random_values(script, &other_runs));
         }
         let skipped_tables = self.list_skipped_tables();
         rows.retain(|row| !skipped_tables.contains(&row.table));
@@ -34,8 +40,13 @@ impl Session {
     }
 
     /// Runs `script` on the resident pages of the view, in a session of its own.
-    fn run_with_other_seed(&mut self, script: &Script) -> Result<Execution> {
-        let mut script = Script { seed: script.seed ^ SEED_DIFFERENCE, ..script.to_wire() };
+    fn run_with_other_numbers(
+        &mut self,
+        script: &Script,
+        seed: u64,
+        inverts_random_numbers: bool,
+    ) -> Result<Execution> {
+        let mut script = Script { seed, ..script.to_wire() };
         script.clear_expectations();
         script.set_shown_inserts(Vec::new());
         let reader = self.get_reader();
@@ -45,6 +56,7 @@ impl Session {
             skip_row_guards: true,
             discard_rows: true,
             is_bounded: true,
+            inverts_random_numbers,
             ..RunMode::RecordScript.into()
         };
         session.run_script(&Arc::new(script), options)

@@ -112,7 +112,7 @@ pub struct ShownRow {
 /// VALUES clause. A run on other data gives none of those rowids to another row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownInsert {
-    /// Covers the statement's index and SQL, and the table.
+    /// Covers the statement's index and SQL, the table, and the rows' origin if the script lists origins.
     pub location: ShortHash,
     /// The hashes of the values of the first rows.
     pub row_hashes: Vec<ShortHash>,

@@ -95,6 +95,8 @@ pub struct RowidReservation {
     /// Set by recording. It applies to the statements without expectations.
     #[serde(with = "crate::version2::added_field")]
     pub shown_inserts: Option<Box<super::ShownInserts>>,
+    /// Likewise.
+    pub origins: Option<Box<super::RowidOrigins>>,
 }
 
 impl RowidReservation {

@@ -78,8 +78,8 @@ impl CallbackState {
         bits = (bits ^ (bits >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
         bits = (bits ^ (bits >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
         bits ^= bits >> 31;
-        self.tracker.borrow_mut().effects.iter_mut().for_each(|it| it.add_random_number(bits));
-        bits
+        let effects = &mut self.tracker.borrow_mut().effects;
+        effects.as_mut().map_or(bits, |effects| effects.draw_random_number(bits))
     }
 }
 

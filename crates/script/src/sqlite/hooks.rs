@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
-use lazypage_core::script::{Counters, Setting, Settings, Value};
+use lazypage_core::script::{Counters, InsertOrigin, Setting, Settings, Value};
 use lazypage_core::{Result, error};
 
 use super::{CallbackState, Handle, ValueRef, ffi};
@@ -15,7 +15,14 @@ const ROWID_ERROR: c_int = 2;
 /// The first argument of each function is the connection's [`CallbackState`].
 #[repr(C)]
 struct Hooks {
-    choose_rowid: unsafe extern "C" fn(*mut c_void, u32, c_int, *mut c_void, *mut i64) -> c_int,
+    choose_rowid: unsafe extern "C" fn(
+        *mut c_void,
+        u32,
+        &InsertOrigin,
+        c_int,
+        *mut c_void,
+        *mut i64,
+    ) -> c_int,
     report_rowid: unsafe extern "C" fn(*mut c_void, u32, i64),
     report_virtual_update: unsafe extern "C" fn(
         *mut c_void,
@@ -204,6 +211,7 @@ impl Handle {
 unsafe extern "C" fn choose_rowid(
     data: *mut c_void,
     root_page: u32,
+    origin: &InsertOrigin,
     is_direct: c_int,
     lookup: *mut c_void,
     rowid: *mut i64,
@@ -217,7 +225,8 @@ unsafe extern "C" fn choose_rowid(
         has_lookup_failed = result < 0;
         (result >= 0).then_some(result > 0).ok_or_else(|| error!(Internal, "the lookup failed"))
     };
-    let result = state.tracker.borrow_mut().choose_rowid(root_page, is_direct != 0, is_taken);
+    let result =
+        state.tracker.borrow_mut().choose_rowid(root_page, *origin, is_direct != 0, is_taken);
     match result {
         // SQLite reports the lookup's own error.
         Err(_) if has_lookup_failed => ROWID_ERROR,

@@ -10,6 +10,7 @@ mod inputs;
 mod insert_sources;
 mod keys;
 mod nesting;
+mod origins;
 mod parents;
 mod permissions;
 mod pool;
