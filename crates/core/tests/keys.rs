@@ -202,6 +202,20 @@ fn fates_follow_renames_rebuilds_and_restores() {
 }
 
 #[test]
+fn name_that_a_restore_brings_back_does_not_share_its_table_id() {
+    let rename = |old: &str, new| create_keys(new, TableChange::RenamedFrom(old.into()), "");
+    let complete_list = |tables| KeyList { tables, ..KeyList::create_empty() };
+    let lists = [
+        complete_list(vec![rename("part", "job")]),
+        KeyList { coverage: KeyCoverage::Restore { to_lsn: 0 }, tables: Vec::new() },
+        complete_list(vec![rename("part", "job"), rename("job", "part")]),
+    ];
+    let mut history = KeyHistory::default();
+    (1..).zip(lists).for_each(|(lsn, list)| history.apply_commit(lsn, list));
+    assert_eq!(history.find_fates(2).get_fate("job", 1), RowFate::Rewritten);
+}
+
+#[test]
 fn temporary_tables_neither_grow_the_catalog_nor_affect_another_table() {
     let lists = (0..6000).flat_map(|index| {
         let name = if index % 2 == 0 { "staging".to_owned() } else { format!("staging_{index}") };

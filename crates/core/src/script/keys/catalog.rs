@@ -2,6 +2,8 @@
 //!
 //! The catalog is replicated state. It changes only with a commit that deletes or rewrites rows,
 //! changes a table as a whole, or is the first to list a table. Its size does not depend on the rows.
+//!
+//! Invariant: no two names have the same table id at the same time.
 
 use std::collections::BTreeMap;
 
@@ -129,9 +131,11 @@ impl KeyCatalog {
                 continue;
             }
             let binding = self.names.get(&old_name).and_then(|history| history.bindings.last());
+            // A restore or a commit of raw pages can bring a name back. It gets a new id, since
+            // another name may have its previous one.
+            let binding = binding.filter(|binding| binding.end_lsn.is_none());
             table.id = binding.map_or_else(&mut allocate_id, |binding| binding.table);
-            // A restore or a commit of raw pages can bring a dropped table back.
-            if binding.is_none_or(|binding| binding.end_lsn.is_some()) {
+            if binding.is_none() {
                 changes.push(Register(old_name, table.id));
             }
             match table.change {
@@ -250,7 +254,7 @@ impl KeyCatalog {
         let history = self.names.get(&hash_name(name));
         let bindings = history.map_or(&[][..], |history| &history.bindings);
         let has_ended = |binding: &Binding| binding.end_lsn.is_some_and(|end| end <= view_lsn);
-        let first_index = bindings.partition_point(has_ended).min(bindings.len().saturating_sub(1));
+        let first_index = bindings.partition_point(has_ended);
         let create_member = |binding: &Binding| LineageMember {
             table: binding.table,
             lsns: self.tables.get(&binding.table).copied().unwrap_or_default(),
