@@ -4,6 +4,7 @@
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
 //! retried and forced. `journal/extension-row-changes.md` has the alternatives.
 
+mod causes;
 mod deltas;
 mod diff;
 mod events;
@@ -15,7 +16,6 @@ mod keys;
 mod numbers;
 mod orphans;
 mod overrides;
-mod position;
 mod reads;
 mod renumbering;
 mod replay;
@@ -33,31 +33,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
-use lazypage_core::script::{KeyList, Settings, tokens::tokenize, write_set::check_placeholders};
+use lazypage_core::script::{
+    Derivation, KeyList, Settings, tokens::tokenize, write_set::check_placeholders,
+};
 use lazypage_core::{Result, bail};
 
+use self::causes::{TriggerWrites, find_causes};
 use self::deltas::{add_default_values, read_unchanged_rows};
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
 use self::events::{EventsByRow, StatementRun};
-use self::hidden_writes::list_hidden_writes;
+use self::hidden_writes::{list_hidden_writes, list_unconfirmed_columns};
 use self::keys::list_keys;
 pub use self::keys::list_reported_keys;
+use self::numbers::list_named_integers;
 pub use self::overrides::Overrides;
 use self::reads::Reads;
 pub use self::renumbering::Renumbering;
 use self::replay::add_replayed_events;
 use self::rowids::{SEQUENCE_TABLE, check_autoincrement_counters, may_get_rowid_from_trigger};
 use self::schema::Schema;
-use self::script::build_script;
+use self::script::{ScriptInputs, record_best_script};
 use self::table::{COLUMNS_SQL, Table};
 use self::target::Target;
-use self::unique_values::UpdateStrategy;
 use crate::row_log::{LoggedStatement, TransactionLog};
 use crate::words::Names;
 use crate::write_statement::WriteStatement;
-
-const SQLITE_CONSTRAINT_UNIQUE: i32 = 2067;
 
 /// What is known of a transaction, besides its pages.
 pub struct Commit<'a> {
@@ -178,7 +179,6 @@ impl ChangedRecords {
     }
 
     /// Lists the changed keys, and derives a script that makes these changes. `record_script` records it.
-    /// The changes include the effects of triggers and foreign keys, so it does not run those again.
     pub fn derive_changes(
         self,
         commit: &Commit,
@@ -211,22 +211,22 @@ impl ChangedRecords {
             let hidden_writes = list_hidden_writes(commit, &runs, tables);
             let mut reads = Reads::collect_reads(commit, &runs, tables, &hidden_writes)?;
             let based_on = reads.build_token()?;
-            let mut record_with = |strategy| {
-                let counters = &counters.new_records;
-                let script =
-                    build_script(commit, tables, counters, (&runs, &events), &reads, strategy)?;
-                record_script(Script { based_on: based_on.clone(), ..script })
+            let triggers = TriggerWrites::find_writes(commit, &runs);
+            let causes =
+                triggers.may_update_rows.then(|| find_causes(commit, &runs, &triggers)).flatten();
+            let has_refusal = replica.get_status().refused_write_count > 0;
+            let derivation = Derivation {
+                queued_sequences: Some(commit.base.borrow().get_queued_sequences()),
+                named_integers: if has_refusal { list_named_integers(&runs) } else { Vec::new() },
+                computed_columns: triggers.computed_columns,
+                unconfirmed_columns: list_unconfirmed_columns(commit, &hidden_writes),
+                ..Derivation::default()
             };
-            let mut result = record_with(UpdateStrategy::KeyOrder);
-            for strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
-                if result
-                    .as_ref()
-                    .is_err_and(|error| error.sqlite_code == Some(SQLITE_CONSTRAINT_UNIQUE))
-                {
-                    result = record_with(strategy);
-                }
-            }
-            result
+            let (counters, runs, events, reads) = (&counters.new_records, &runs, &events, &reads);
+            let inputs = ScriptInputs { commit, tables, counters, runs, events, reads, derivation };
+            record_best_script(&inputs, causes.as_ref(), |script| {
+                record_script(Script { based_on: based_on.clone(), ..script })
+            })
         });
         Ok(DerivedChanges { keys, script })
     }

@@ -56,6 +56,14 @@ class CommitReadTest(OfflineTest):
         (conflict,) = call_function(connection, "conflicts")
         return conflict["rows"]
 
+    def keep_current_values(self, connection: sqlite3.Connection) -> None:
+        """Resolves a conflict with a row that the COMMIT may have assigned. `mine` is refused."""
+        (conflict,) = call_function(connection, "conflicts")
+        with self.assertRaisesRegex(sqlite3.Error, "supply the values"):
+            call_function(connection, "resolve", conflict["token"], "mine")
+        call_function(connection, "resolve", conflict["token"], "{}")
+        self.assertEqual(call_function(connection, "sync")["conflicts"], [])
+
     def assert_rows(self, sql: str, expected: list[list[object]]) -> None:
         self.assertEqual(self.volume.run_sql(sql)["rows"], expected)
 
@@ -217,7 +225,10 @@ class CommitReadTest(OfflineTest):
         for steps, has_own_trace in [(it, flag) for it in all_steps for flag in (False, True)]:
             with self.subTest(steps=steps, has_own_trace=has_own_trace):
                 steps, theirs = ["BEGIN", *steps, EDIT_NOTE, "COMMIT"], f"{CANCEL_JOB}; {PAINT_TAG}"
-                self.resolve_all(self.run_steps(steps, theirs, schema, has_own_trace))
+                connection = self.run_steps(steps, theirs, schema, has_own_trace)
+                if has_own_trace and "UPDATE tag SET color = 'red'" in steps:
+                    self.keep_current_values(connection)
+                self.resolve_all(connection)
                 sql = """SELECT status, color, body FROM job, tag, note
                     WHERE (job.id, name, note.id) = (101, 'x', 12)"""
                 self.assert_rows(sql, [["cancelled", "green", "mine"]])
@@ -250,7 +261,7 @@ class CommitReadTest(OfflineTest):
     def test_replay_without_values_assigns_no_other_row(self) -> None:
         swap_sizes = "UPDATE tag SET size = own_function(3 - size)"
         steps: list[Step] = ["BEGIN", swap_sizes, "UPDATE tag SET color = 0 WHERE size = 1", "END"]
-        self.resolve_all(self.run_steps(steps, PAINT_TAG))
+        self.keep_current_values(self.run_steps(steps, PAINT_TAG))
         self.assert_rows("SELECT color, size FROM tag", [["green", 2], [0, 1]])
 
     def test_equal_assignment_in_an_attached_volume_is_kept(self) -> None:
@@ -268,6 +279,9 @@ class CommitReadTest(OfflineTest):
         examples: list[tuple[list[Step], str, str, list[list[object]]]] = [
             ([update], AUDIT_SQL.format("", "AFTER"), counts, [[0], [1]]),
             (separate_updates, AUDIT_SQL.format("", "BEFORE"), counts, [[0], [1]]),
+            ([f"{update}, hours = 9"], AUDIT_SQL.format("", "AFTER"), counts, [[0], [1]]),
+            ([update], AUDIT_SQL.format("", "BEFORE"), counts, [[0], [1]]),
+            ([update], AUDIT_SQL.format("WITHOUT ROWID", "AFTER"), counts, [[0], [1]]),
             (["DELETE FROM job WHERE id > 0"], "", "SELECT job_id FROM note", [[101]]),
         ]
         for steps, schema, query, expected in examples:
@@ -286,7 +300,9 @@ class CommitReadTest(OfflineTest):
             ("status = 'done'", AUDIT_SQL.format("WITHOUT ROWID", "AFTER")),
         ]:
             with self.subTest(assignments=assignments, schema=schema):
-                connection = self.run_steps([f"UPDATE job SET {assignments}"], CANCEL_JOB, schema)
+                # Such a trigger cannot run again.
+                trigger = schema.replace("count + 1", "random()")
+                connection = self.run_steps([f"UPDATE job SET {assignments}"], CANCEL_JOB, trigger)
                 (conflict,) = call_function(connection, "conflicts")
                 with self.assertRaisesRegex(sqlite3.Error, "keep mine, or discard"):
                     call_function(connection, "resolve", conflict["token"], "theirs")

@@ -23,6 +23,7 @@ pub mod write_set;
 
 pub use accesses::{ScriptAccesses, TableAccess, TablePart};
 pub use conflict::{Conflict, ConflictKind};
+pub use derived::{ColumnSet, Derivation, DerivedKind, RowRole, StatementDerivation};
 pub use effects::{
     MAX_HASHED_ROW_COUNT, RowName, RunEffects, ShortHash, ShownInsert, ShownInserts, ShownRow,
     TableEffects, hash_name,
@@ -73,6 +74,9 @@ pub struct Statement {
     /// Set by the resolution of a conflict.
     #[serde(with = "row_change::added_box")]
     pub origin: Option<Box<StatementOrigin>>,
+    /// See [`Self::get_derivation`].
+    #[serde(with = "crate::decoded_size::counted_box")]
+    pub derivation: Option<Box<StatementDerivation>>,
 }
 
 impl Statement {
@@ -111,9 +115,9 @@ pub struct Script {
     /// write. Its other rowids come from `rowids`. Set by recording.
     #[serde(with = "crate::version2::added_in_version4")]
     pub has_native_numbers: bool,
-    /// In a derived script: whether some of its rows may be the effects of a trigger outside the schema.
-    #[serde(with = "crate::version2::added_in_version4")]
-    pub has_unknown_triggers: bool,
+    /// Set if the SQLite extension has derived it from pages.
+    #[serde(with = "crate::decoded_size::counted_box")]
+    pub derivation: Option<Box<Derivation>>,
 }
 
 impl Script {
@@ -126,6 +130,7 @@ impl Script {
             based_on: self.based_on.clone(),
             rowids: self.rowids.clone(),
             write_set: Box::default(),
+            derivation: None,
             basis: self.basis.clone(),
             ..*self
         };
@@ -136,6 +141,7 @@ impl Script {
         let queries = script.based_on.iter_mut().flat_map(|token| &mut token.queries);
         for statement in script.statements.iter_mut().chain(queries.map(|q| &mut q.statement)) {
             statement.expect.iter_mut().for_each(Expectation::clear_samples);
+            statement.derivation = None;
         }
         script
     }

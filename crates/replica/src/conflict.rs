@@ -9,6 +9,7 @@
 
 mod choice;
 mod database;
+mod derived_values;
 mod deviations;
 mod edits;
 mod listing;
@@ -32,7 +33,6 @@ use std::{fmt, str::FromStr};
 pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
 pub use listing::{FailedWrites, Groups};
-pub use rebase::RowRole;
 pub use resolution::{Resolution, ResolvedWrites};
 use serde::Serialize;
 

@@ -47,7 +47,7 @@ pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;
 pub use conflict::{
     ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Groups, Layer, Resolution,
-    ResolvedWrites, RowCause, RowConflict, RowRole, ScratchDatabase, WriteConflict,
+    ResolvedWrites, RowCause, RowConflict, ScratchDatabase, WriteConflict,
 };
 pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,

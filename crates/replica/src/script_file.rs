@@ -93,9 +93,13 @@ fn decode_parameter(bytes: &[u8]) -> Result<Value> {
 }
 
 fn decode_skeleton(layout: Layout, bytes: &[u8]) -> Result<Script> {
-    layout
+    let mut script: Script = layout
         .decode_value(&SCRIPT, bytes)
-        .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, "a queued script", cause))
+        .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, "a queued script", cause))?;
+    if layout != Layout::Version4 {
+        script.convert_derivation_markers();
+    }
+    Ok(script)
 }
 
 pub(crate) struct ScriptFile {

@@ -263,7 +263,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         seed: script.seed,
         settings: script.settings,
         reuse_check: script.reuse_check,
-        has_unknown_triggers: script.has_unknown_triggers,
+        derivation: script.derivation.clone(),
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
         basis: script.basis.clone(),

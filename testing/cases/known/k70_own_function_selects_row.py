@@ -1,10 +1,11 @@
 """Input: an offline COMMIT of the extension assigns the current status in a WITHOUT ROWID table,
-in a row that the application's function selects. Another device cancels the job. `mine` is kept.
-Expected: (C33, K70) the assigned value commits.
+in a row that the application's function selects. Another device cancels the job.
+Expected: (C33, K70) `mine` commits the assigned value. If the row is not known, `mine` is refused, and
+a supplied value commits.
 Fault: the row is listed as read, and the resolution omits the assignment.
 """
 
-from support import Cluster, check_result, exit_with_status
+from support import Cluster, capture_error, check_result, exit_with_status
 from support_connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE job(id INTEGER PRIMARY KEY, status) WITHOUT ROWID;
@@ -17,7 +18,11 @@ for name, function in (("control: built-in function", "lower"), ("own function",
     connection.execute(f"UPDATE job SET status = 'open' WHERE {function}('A') = 'a'")
     cluster.open_replica(volume).execute("UPDATE job SET status = 'cancelled'")
     (conflict,) = recover_commits(connection)
-    call_function(connection, "lazypage_resolve(?, 'mine')", conflict["token"])
+    expression, token = "lazypage_resolve(?, ?)", conflict["token"]
+    _, error = capture_error(call_function, connection, expression, token, "mine")
+    check_result(f"{name}: mine", bool(error) == (function == "own_lower"), error)
+    if error:
+        call_function(connection, expression, token, '{"status": "open"}')
     call_function(connection, "lazypage_sync()")
     rows = cluster.read_committed_rows(volume, "SELECT status FROM job")
     check_result(name, rows == [("open",)], rows)

@@ -190,6 +190,17 @@ impl<'a> RowEvents<'a> {
         self.is_replaced || self.updates.iter().any(|run| run.assigns_value(column, value))
     }
 
+    /// Returns whether a statement may have assigned `column` a value that is not known.
+    pub fn may_be_assigned(&self, column: &str) -> bool {
+        self.updates.iter().any(|run| {
+            let mut assignments = run.write.iter().flat_map(|write| &write.assignments);
+            assignments.any(|(name, expression)| {
+                name.eq_ignore_ascii_case(column)
+                    && run.logged.text.evaluate_constant(expression) == Parameter::Unknown
+            })
+        })
+    }
+
     /// Returns whether a statement that has updated the row names `column`.
     pub fn is_named(&self, column: &str) -> bool {
         self.updates.iter().filter_map(|run| run.write).any(|write| {

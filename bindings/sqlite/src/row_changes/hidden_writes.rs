@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use lazypage_core::script::ColumnSet;
+
 use super::events::StatementRun;
 use super::triggers::split_trigger;
 use super::{Commit, WrittenTable};
@@ -87,4 +89,30 @@ pub fn list_hidden_writes<'a, 'b>(
         }
     }
     writes
+}
+
+/// Returns the columns to which `writes`, or a statement that the log lacks, may have assigned their
+/// current values.
+pub fn list_unconfirmed_columns(commit: &Commit, writes: &[HiddenWrite]) -> ColumnSet {
+    let Commit { schema, log, .. } = *commit;
+    let mut columns = ColumnSet::default();
+    for HiddenWrite { table_name, run, columns: names } in writes {
+        let assignments = run.write.iter().flat_map(|write| &write.assignments);
+        assignments.for_each(|(name, _)| columns.add_column(table_name, Some(name)));
+        if names.has_name("*") && run.write.is_some_and(|write| write.verb == Verb::Insert) {
+            columns.add_column(table_name, None);
+        }
+    }
+    let has_update_hook = log.statements.iter().any(|statement| !statement.events.is_empty());
+    if !log.is_complete && log.unobserved_count > 0 {
+        for (name, _) in schema.iterate_accessed_trees(&log.accesses.all.write_pages) {
+            let has_rowid = || {
+                commit.load_target(name).is_ok_and(|target| target.table.get_rowid_name().is_some())
+            };
+            if !(has_update_hook && has_rowid()) {
+                columns.add_column(name, None);
+            }
+        }
+    }
+    columns
 }

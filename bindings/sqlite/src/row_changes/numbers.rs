@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_client::{Script, Statement, Value};
+use lazypage_client::{Statement, Value};
 use lazypage_core::script::tokens::tokenize;
 
 use super::events::StatementRun;
@@ -40,9 +40,8 @@ pub fn list_literal_integers(sql: &str) -> Vec<i64> {
     literals.flat_map(|token| list_integers(&token.text.into())).collect()
 }
 
-/// Adds to `script` the integers by which `runs` have selected rows. The replica then blocks it if
-/// one of them is the rowid of an insert whose refusal the application has not seen.
-pub fn add_named_integers(script: &mut Script, runs: &[StatementRun]) {
+/// Returns the integers by which `runs` have selected rows.
+pub fn list_named_integers(runs: &[StatementRun]) -> Vec<i64> {
     let mut integers = BTreeSet::new();
     for run in runs {
         let text = &run.logged.text;
@@ -55,5 +54,5 @@ pub fn add_named_integers(script: &mut Script, runs: &[StatementRun]) {
         integers
             .extend(parameters.iter().flat_map(list_integers).chain(list_literal_integers(&sql)));
     }
-    script.parameters.push(("lazypage_named_integers".into(), format!("{integers:?}").into()));
+    Vec::from_iter(integers)
 }

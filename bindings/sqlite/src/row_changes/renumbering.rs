@@ -10,22 +10,19 @@
 mod reads;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lazypage_client::{Replica, Script, Statement, Value};
-use lazypage_core::script::{Expectation, RowChange, RowChangeKind, TokenQuery};
+use lazypage_core::script::{DerivedKind, Expectation, RowChange, RowChangeKind, TokenQuery};
 use lazypage_core::{Result, bail};
 
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::numbers::{convert_to_integer, list_integers, list_literal_integers};
-use super::position::Position;
 use super::read_table;
 use super::rowids::{COUNTER_GUARD_SQL, read_counter, read_last_rowid};
 use super::slots::{Slot, list_slots};
-use super::table::{ASSIGNED_ROWID_MARK, Table, quote_name};
+use super::table::{Table, quote_name};
 use crate::words::{has_keyword, split_before};
-
-/// Ends a query of the application among the statements that release 0.3.0 has derived.
-const READ_MARK: &str = " /* read */";
 
 /// A table's name in lowercase, and a rowid.
 type Row = (String, i64);
@@ -49,10 +46,18 @@ pub struct Renumbering<'a> {
     pub new_rowids: BTreeMap<Row, i64>,
 }
 
+fn is_application_query(statement: &Statement) -> bool {
+    statement.get_derivation().kind == DerivedKind::ApplicationQuery
+}
+
+fn get_queued_sequences(script: &Script) -> Option<Range<u64>> {
+    script.derivation.as_ref()?.queued_sequences.clone()
+}
+
 /// Returns the slots of each statement, or `None` unless `script` was derived from a COMMIT.
 fn parse_derived_script(script: &Script) -> Option<Vec<Vec<Slot>>> {
     let parse_statement =
-        |it: &Statement| if it.sql.ends_with(READ_MARK) { Vec::new() } else { list_slots(&it.sql) };
+        |it: &Statement| if is_application_query(it) { Vec::new() } else { list_slots(&it.sql) };
     script.is_derived().then(|| script.statements.iter().map(parse_statement).collect())
 }
 
@@ -97,7 +102,7 @@ impl<'a> Renumbering<'a> {
             }
         }
         let mut row_checks = Vec::new();
-        let (first_position, mut has_seen_first) = (Position::from_script(&scripts[0]), true);
+        let (first_sequences, mut has_seen_first) = (get_queued_sequences(&scripts[0]), true);
         for (index, (script, slots)) in scripts.iter_mut().zip(all_slots).enumerate() {
             let Some(slots) = slots else {
                 self.check_other_script(script)?;
@@ -105,8 +110,11 @@ impl<'a> Renumbering<'a> {
             };
             // A COMMIT after the refusal has seen the other device's rows under these rowids.
             has_seen_first &= index == 0
-                || Position::from_script(script)
-                    .is_none_or(|it| it.includes_commit(first_position.as_ref()));
+                || get_queued_sequences(script).is_none_or(|sequences| {
+                    first_sequences
+                        .as_ref()
+                        .map_or(!sequences.is_empty(), |first| sequences.contains(&first.end))
+                });
             if !has_seen_first {
                 continue;
             }
@@ -208,7 +216,7 @@ impl<'a> Renumbering<'a> {
         let is_first_use =
             (is_insert || statement.sql.starts_with("DELETE")) && self.own_rows.insert(row.clone());
         let (table, rowid) = (&self.tables[&row.0], row.1);
-        let is_assigned = statement.sql.ends_with(ASSIGNED_ROWID_MARK);
+        let is_assigned = statement.get_derivation().kind == DerivedKind::AssignedRowid;
         if !(is_insert && is_first_use && self.is_taken(table, rowid, is_assigned)?) {
             return Ok(false);
         }

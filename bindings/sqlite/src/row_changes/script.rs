@@ -4,20 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Script, Statement};
 use lazypage_core::Result;
-use lazypage_core::script::Setting;
-use lazypage_replica::RowRole;
+use lazypage_core::script::{Derivation, DerivedKind, Setting, StatementDerivation};
 
+use super::causes::{Causes, have_same_changes};
 use super::deltas::RowDeltas;
 use super::diff::Record;
 use super::events::{EventsByRow, RowEvents, StatementRun};
 use super::foreign_keys::{build_new_key_guard, read_foreign_keys};
 use super::groups::assign_roles;
-use super::numbers::add_named_integers;
 use super::orphans::WrittenRows;
-use super::position::Position;
 use super::reads::Reads;
 use super::rowids::{build_counter_guard, find_assigned_rowids};
-use super::table::{ASSIGNED_ROWID_MARK, RowStatements};
 use super::triggers::{
     build_trigger_guard, get_keyword, iterate_change_kinds, may_have_fired_temporary_trigger,
 };
@@ -45,15 +42,32 @@ fn list_merged_change_kinds<'a>(runs: &'a [StatementRun]) -> Vec<(&'a str, &'sta
     Vec::from_iter(BTreeSet::from_iter(kinds))
 }
 
-/// Returns the script without its read token.
+const SQLITE_CONSTRAINT_UNIQUE: i32 = 2067;
+
+/// Without [`Causes`], statements run in this order, so that a unique value is released before it is taken.
+const DELETE_RANK: usize = 0;
+const UPDATE_RANK: usize = 1;
+const INSERT_RANK: usize = 2;
+
+/// What every form of a COMMIT's script is built from.
+pub struct ScriptInputs<'a, 'b> {
+    pub commit: &'a Commit<'a>,
+    pub tables: &'b [WrittenTable],
+    pub counters: &'b [Record],
+    pub runs: &'b [StatementRun<'b>],
+    pub events: &'b EventsByRow<'b>,
+    pub reads: &'b Reads<'a>,
+    pub derivation: Derivation,
+}
+
+/// Returns the script without its read token. With `causes` it has only those changes, and runs triggers.
 pub fn build_script(
-    commit: &Commit,
-    tables: &[WrittenTable],
-    counters: &[Record],
-    (runs, events): (&[StatementRun], &EventsByRow),
-    reads: &Reads,
+    inputs: &ScriptInputs,
     strategy: UpdateStrategy,
+    causes: Option<&Causes>,
 ) -> Result<Script> {
+    let ScriptInputs { commit, tables, counters, runs, events, reads, .. } = *inputs;
+    let mut derivation = inputs.derivation.clone();
     let Commit { replica, log, .. } = *commit;
     let assumed_events = Vec::from_iter(tables.iter().map(|(table, _)| {
         let runs = runs.iter().filter(|run| run.has_target(&table.name) && run.lacks_events());
@@ -94,6 +108,11 @@ pub fn build_script(
     let checks_keys = commit.enforces_foreign_keys && !tables.is_empty();
     let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Vec::new() };
     let (guard, has_trigger) = build_trigger_guard(replica, &change_kinds)?;
+    let has_trigger = has_trigger && causes.is_none();
+    if causes.is_some() {
+        merged_kinds.clear();
+        derivation.computed_columns = Default::default();
+    }
     // The script cannot run a new trigger for a change that it does not repeat.
     let trigger_guard = match (has_trigger, &merged_kinds[..]) {
         (true, _) => Some(guard),
@@ -104,44 +123,72 @@ pub fn build_script(
     let has_replaced_row = all_deltas.iter().any(|it| it.has_replaced_row);
     let has_dependent_rows = has_trigger
         || may_have_fired_temporary_trigger(commit)
-        || (all_events.clone().count() > 1 && all_events.any(|it| it.is_indirect))
+        || match causes {
+            Some(causes) => causes.values().any(|cause| cause.write.is_none()),
+            None => all_events.clone().count() > 1 && all_events.any(|events| events.is_indirect),
+        }
         || has_replaced_row
         || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));
     let has_roles =
         has_dependent_rows && log.is_complete && unobserved_count == 0 && !has_replaced_row;
     let roles = if has_roles { assign_roles(commit.schema, runs) } else { BTreeMap::new() };
 
-    let (mut statements, mut guards) = (RowStatements::default(), Vec::new());
-    let mut leading_queries = Vec::new();
-    if has_roles && (log.has_untraced_read || may_have_fired_temporary_trigger(commit)) {
-        leading_queries.push(Statement::new(RowRole::UNKNOWN_TRIGGERS_SQL));
-    }
+    derivation.has_dependent_rows = has_dependent_rows;
+    derivation.has_unknown_triggers =
+        log.has_untraced_read || may_have_fired_temporary_trigger(commit);
+
+    let (mut leading_queries, mut writes, mut guards) = (Vec::new(), Vec::new(), Vec::new());
     for (((table, changes), deltas), assumed) in tables.iter().zip(&all_deltas).zip(&assumed_events)
     {
-        let add_role = |mut statement: Statement, record: &Record| {
-            let key = has_roles.then(|| events.find_key(table, record)).flatten();
-            let role = key.and_then(|key| roles.get(&(&*table.name, key)));
-            statement.sql.extend(role.map(|role| role.format_comment()));
-            statement
+        let find_row = |record: &Record| Some((&*table.name, events.find_key(table, record)?));
+        let find_cause = |record: &Record| causes?.get(&find_row(record)?);
+        let mut add_write = |mut statement: Statement, record: &Record, rank, kind| {
+            let role = find_row(record).and_then(|row| roles.get(&row).copied());
+            statement.set_derivation(StatementDerivation { kind, role });
+            let event_index = find_cause(record).map(|cause| cause.event_index);
+            if causes.is_some() == event_index.is_some() {
+                writes.push(((event_index, rank), statement));
+            }
         };
         let read_names = reads.row_columns.get(&*table.name);
         let mut written_rows = WrittenRows { table, deltas, assigned_names: Vec::new() };
         let temporary_records = temporary_records.get(&*table.name).map_or(&[][..], Vec::as_slice);
         for (row, record) in deltas.updated.iter().zip(temporary_records) {
             let update = table.build_update(row.old, table.list_assignments(row.old, record, None));
-            statements.updates.extend(update.map(|it| add_role(it, row.new)));
+            if let Some(update) = update {
+                add_write(update, row.new, UPDATE_RANK, DerivedKind::Ordinary);
+            }
         }
         for (index, row) in deltas.updated.iter().enumerate() {
             let current = temporary_records.get(index).unwrap_or(row.old);
             let row_events = row.events.or(assumed.as_ref());
-            let assignments = table.list_assignments(row.old, row.new, row_events);
+            let mut assignments = table.list_assignments(row.old, row.new, row_events);
+            let trigger_columns = match (causes, find_cause(row.new).map(|cause| cause.write)) {
+                (Some(_), None) => continue,
+                (_, Some(Some(write))) if !write.is_replace => {
+                    let is_assigned = |name: &str| {
+                        write.assignments.iter().any(|(other, _)| other.eq_ignore_ascii_case(name))
+                    };
+                    assignments.extract_if(.., |(name, _)| !is_assigned(name)).collect()
+                }
+                _ => Vec::new(),
+            };
+            let is_stored = |name: &str| {
+                assignments.iter().chain(&trigger_columns).any(|(other, _)| *other == name)
+            };
+            for name in table.all_names.iter().filter(|name| !is_stored(name)) {
+                if !log.is_complete && row.events.is_some_and(|events| events.may_be_assigned(name))
+                {
+                    derivation.unconfirmed_columns.add_column(&table.name, Some(name));
+                }
+            }
             written_rows.assigned_names.push(assignments.iter().map(|it| it.0).collect());
             let is_unknown = assignments.is_empty()
                 || row.events.is_some_and(|it| it.may_be_replaced)
                 || (row.events.is_none() && has_hidden_change);
             // A conflict then lists any of these values that another device has changed.
             let (columns, has_read_column) = table.format_selection(|name| {
-                assignments.iter().all(|(assigned_name, _)| *assigned_name != name)
+                !is_stored(name)
                     && (is_unknown
                         || row_events.is_some_and(|it| it.is_named(name))
                         || read_names.is_some_and(|it| it.has_column(name)))
@@ -149,20 +196,24 @@ pub fn build_script(
             guards.extend(
                 (has_read_column || is_unknown).then(|| table.build_row_query(row.new, &columns)),
             );
-            statements
-                .updates
-                .extend(table.build_update(current, assignments).map(|it| add_role(it, row.new)));
+            if let Some(update) = table.build_update(current, assignments) {
+                add_write(update, row.new, UPDATE_RANK, DerivedKind::Ordinary);
+            }
         }
-        statements
-            .deletes
-            .extend(deltas.deleted.iter().map(|old| add_role(table.build_delete(old), old)));
+        for old in &deltas.deleted {
+            add_write(table.build_delete(old), old, DELETE_RANK, DerivedKind::Ordinary);
+        }
         let assigned_rowids = find_assigned_rowids(commit, table, deltas, events);
-        statements.inserts.extend(build_counter_guard(table, &assigned_rowids, counters));
-        for new in &deltas.inserted {
-            let mut insert = add_role(table.build_insert(new), new);
-            let is_assigned = new.rowid.is_some_and(|it| assigned_rowids.contains(&it));
-            insert.sql.extend(is_assigned.then_some(ASSIGNED_ROWID_MARK));
-            statements.inserts.push(insert);
+        let mut counter_guard = build_counter_guard(table, &assigned_rowids, counters);
+        let mut inserted = deltas.inserted.clone();
+        inserted.sort_by_cached_key(|new| find_cause(new).map(|cause| cause.event_index));
+        for new in inserted {
+            if let Some(guard) = counter_guard.take() {
+                add_write(guard, new, INSERT_RANK, DerivedKind::Ordinary);
+            }
+            let is_assigned = new.rowid.is_some_and(|rowid| assigned_rowids.contains(&rowid));
+            let kind = if is_assigned { DerivedKind::AssignedRowid } else { DerivedKind::Ordinary };
+            add_write(table.build_insert(new), new, INSERT_RANK, kind);
         }
         for foreign_key in &foreign_keys {
             guards.extend(foreign_key.build_guards(table, changes)?);
@@ -179,20 +230,35 @@ pub fn build_script(
     guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
     let settings =
         (commit.settings.with(Setting::ForeignKeys, false)).with(Setting::Triggers, !has_trigger);
-    let RowStatements { deletes, updates, inserts } = statements;
-    let mut statements: Vec<_> = [leading_queries, deletes, updates, inserts, guards]
-        .into_iter()
-        .flatten()
-        .chain(trigger_guard)
-        .collect();
+    writes.sort_by_key(|(order, _)| *order);
+    let writes = writes.into_iter().map(|(_, statement)| statement).collect();
+    let mut statements: Vec<_> =
+        [leading_queries, writes, guards].into_iter().flatten().chain(trigger_guard).collect();
     if statements.is_empty() {
         statements.push(Statement::new("SELECT 1"));
     }
-    let mut script = Script { statements, settings, ..Script::default() };
-    script.mark_as_derived(has_dependent_rows);
-    Position(commit.base.borrow().get_queued_sequences()).add_to_script(&mut script);
-    if replica.get_status().refused_write_count > 0 {
-        add_named_integers(&mut script, runs);
+    Ok(Script { statements, settings, derivation: Some(derivation.into()), ..Script::default() })
+}
+
+/// Returns the result of `record_script` for the best form of the script that has the COMMIT's changes.
+/// That form is the last one that it passes to `record_script`.
+pub fn record_best_script(
+    inputs: &ScriptInputs,
+    causes: Option<&Causes>,
+    mut record_script: impl FnMut(Script) -> Result<Script>,
+) -> Result<Script> {
+    let mut record_with = |strategy, causes| record_script(build_script(inputs, strategy, causes)?);
+    let mut strategy = UpdateStrategy::KeyOrder;
+    let mut result = record_with(strategy, None);
+    for next_strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
+        if result.as_ref().is_err_and(|error| error.sqlite_code == Some(SQLITE_CONSTRAINT_UNIQUE)) {
+            strategy = next_strategy;
+            result = record_with(strategy, None);
+        }
     }
-    Ok(script)
+    let (Ok(all_rows), Some(_)) = (&result, causes) else { return result };
+    match record_with(UpdateStrategy::KeyOrder, causes) {
+        Ok(script) if have_same_changes(&script, all_rows) => Ok(script),
+        _ => record_with(strategy, None),
+    }
 }

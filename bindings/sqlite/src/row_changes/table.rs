@@ -7,8 +7,6 @@ use super::diff::Record;
 use super::events::RowEvents;
 use crate::words::Names;
 
-/// Ends an INSERT whose rowid SQLite has chosen.
-pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
 pub const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub struct Column {
@@ -31,15 +29,6 @@ pub struct Table {
     pub rowid_name: Option<&'static str>,
     /// Set for a table that a COMMIT writes.
     pub may_get_rowid_from_trigger: bool,
-}
-
-/// The statements of a transaction. They run in the order of these fields, so that a unique value
-/// is released before it is taken.
-#[derive(Default)]
-pub struct RowStatements {
-    pub deletes: Vec<Statement>,
-    pub updates: Vec<Statement>,
-    pub inserts: Vec<Statement>,
 }
 
 pub fn quote_name(name: &str) -> String {

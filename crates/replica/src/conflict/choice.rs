@@ -52,6 +52,12 @@ impl<'a> Choice<'a> {
         self.resolution.is_discard(&self.listing.conflict.rows)
     }
 
+    pub fn is_last_differing_write(&self, write: &FailedWrite) -> bool {
+        let Listing { conflict, differing_ids, .. } = self.listing;
+        let mut ids = [&conflict.transaction_id].into_iter().chain(&conflict.blocked_ids);
+        ids.rfind(|id| differing_ids.contains(id)) == Some(&write.id)
+    }
+
     pub fn discards_write(&self, write: &FailedWrite) -> bool {
         let is_refused = write.error.is_some()
             && !(write.is_only_stale() && self.listing.run_ids.contains(&write.id));

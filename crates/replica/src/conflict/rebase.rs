@@ -13,7 +13,6 @@ use lazypage_core::{
     script::{Script, Value, write_set::sort_keys},
 };
 
-pub use dependent_rows::RowRole;
 use dependent_rows::{build_dependent_rows_error, drop_effects};
 pub(super) use dependent_rows::{has_only_true_deletes, may_skip_triggers};
 use discard::is_discarded_value_changed;
@@ -23,6 +22,7 @@ use super::{
     Layer, Resolution, RowCause, RowConflict,
     choice::Choice,
     database::{Scratch, is_script_failure},
+    derived_values::build_added_updates,
     edits::{EditedRow, has_assigned_key, read_edited_rows, read_row},
     encode_row_key,
     listing::FailedWrite,
@@ -392,6 +392,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 rebased.replacement = Replacement::Failure(original.script.clone().into(), error);
             }
             return Ok(());
+        }
+        if let Some(choice) = self.choice.filter(|choice| choice.is_last_differing_write(write)) {
+            plan.added_statements = build_added_updates(self.scratch, choice)?;
         }
         let keeps_dependent_rows = drop_effects(self.scratch, original, &mut plan)?;
         let check_dependent_rows =

@@ -11,6 +11,7 @@ use super::{
     ColumnConflict, ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
     choice::Choice,
     database::{Scratch, is_script_failure},
+    derived_values::{accepts_added_values, check_explicit_values},
     listing::{Listing, list_conflict},
     rebase::{Rebase, Replacement},
 };
@@ -54,7 +55,7 @@ impl Resolution {
     }
 
     /// Fails unless it is possible for `rows`.
-    fn check_rows(&self, rows: &[RowConflict], listing: &Listing) -> Result<()> {
+    fn check_rows(&self, rows: &[RowConflict], listing: &Listing, is_derived: bool) -> Result<()> {
         let assigned_rows = rows.iter().filter(|row| row.cause == RowCause::Assigned);
         match self {
             Self::KeepTheirs => return Ok(()),
@@ -63,7 +64,11 @@ impl Resolution {
                 for (name, _) in values {
                     let row_count =
                         assigned_rows.clone().filter(|it| it.find_column(name).is_some()).count();
-                    if row_count != 1 {
+                    let other_rows = rows
+                        .iter()
+                        .filter(|row| accepts_added_values(row) && row.find_column(name).is_some());
+                    if row_count != 1 && !(is_derived && row_count == 0 && other_rows.count() == 1)
+                    {
                         bail!(
                             InvalidArgument,
                             "column {name:?} is assigned in {row_count} conflicting rows, expected 1"
@@ -95,7 +100,7 @@ impl Resolution {
                 return resolutions
                     .iter()
                     .zip(rows.chunks(1))
-                    .try_for_each(|(it, row)| it.check_rows(row, listing));
+                    .try_for_each(|(it, row)| it.check_rows(row, listing, is_derived));
             }
         }
         for row @ RowConflict { table, is_deleted_by_me, is_deleted_by_them, .. } in assigned_rows {
@@ -153,7 +158,14 @@ impl FailedWrites {
             let id = token.get_transaction_id();
             bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
         }
-        resolution.check_rows(&listing.conflict.rows, listing)?;
+        let mut is_derived = false;
+        for &id in &listing.differing_ids {
+            if let Some(derivation) = scratch.database.load_script(id)?.derivation {
+                check_explicit_values(&derivation, &listing.conflict.rows, resolution)?;
+                is_derived = true;
+            }
+        }
+        resolution.check_rows(&listing.conflict.rows, listing, is_derived)?;
         let (choice, first) = (Choice::new(listing, resolution), &self.0[0]);
         let is_stale = listing.conflict.error.kind == ErrorKind::StaleSnapshot;
         if first.is_raw && is_stale && !choice.is_discard() {

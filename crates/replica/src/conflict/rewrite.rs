@@ -70,6 +70,8 @@ pub(super) struct Plan {
     pub runs_foreign_keys: bool,
     /// For each primary change, the condition that selects its row.
     pub key_conditions: Rc<BTreeMap<u32, String>>,
+    /// They follow the statements of the write.
+    pub added_statements: Vec<Statement>,
 }
 
 /// What has become of one statement.
@@ -400,6 +402,10 @@ impl Plan {
                 has_write |= !is_query(&part.statement);
                 append_part(&mut script, part, recorded.record);
             }
+        }
+        for statement in self.added_statements {
+            has_write = true;
+            append_part(&mut script, statement.into(), StatementRecord::default());
         }
         RewrittenScript { script, statements, has_write }
     }

@@ -30,6 +30,7 @@ fn shorten_named_values(named: &[(String, Value)], byte_limit: usize) -> Vec<(St
 /// Returns `statement` without its expectation, and with each parameter cut to `byte_limit` bytes.
 pub fn shorten_statement(statement: &Statement, byte_limit: usize) -> Statement {
     Statement {
+        derivation: None,
         sql: statement.sql.clone(),
         parameters: statement.parameters.iter().map(|it| shorten_value(it, byte_limit)).collect(),
         named_parameters: shorten_named_values(&statement.named_parameters, byte_limit),
@@ -43,6 +44,7 @@ pub fn shorten_statement(statement: &Statement, byte_limit: usize) -> Statement 
 /// Returns the uploaded form of `script`, with each parameter cut to `byte_limit` bytes.
 pub fn shorten_script(script: &Script, byte_limit: usize) -> Script {
     let shortened = Script {
+        derivation: None,
         statements: script.statements.iter().map(|it| shorten_statement(it, byte_limit)).collect(),
         parameters: shorten_named_values(&script.parameters, byte_limit),
         time_zone: script.time_zone.clone(),

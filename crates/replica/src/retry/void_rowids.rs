@@ -71,11 +71,14 @@ fn find_statement_integers(statement: &Statement) -> impl Iterator<Item = i64> {
 /// Returns the integers in the literals and parameters of the statements from `first_index` on.
 pub(crate) fn collect_integers(script: &Script, first_index: usize) -> BTreeSet<i64> {
     let statements = script.statements.get(first_index..).unwrap_or_default();
-    let shared = script.iterate_shared_values().filter(|_| !statements.is_empty());
+    let shared =
+        script.parameters.iter().map(|(_, value)| value).filter(|_| !statements.is_empty());
+    let derivation = script.derivation.iter().filter(|_| !statements.is_empty());
     statements
         .iter()
         .flat_map(find_statement_integers)
         .chain(shared.flat_map(find_value_integers))
+        .chain(derivation.flat_map(|derivation| derivation.named_integers.iter().copied()))
         .collect()
 }
 

@@ -4,7 +4,7 @@ use lazypage_client::{ReadOptions, Rows, Script, Statement, Value};
 use lazypage_core::Result;
 use lazypage_core::script::{RowChange, RowChangeKind, TokenQuery};
 
-use super::{READ_MARK, Renumbering, format_cell};
+use super::{Renumbering, format_cell, is_application_query};
 use crate::bound_sql::{BoundSql, Parameter, normalize_sql};
 use crate::row_changes::table::quote_name;
 use crate::words::{
@@ -47,7 +47,9 @@ impl Renumbering<'_> {
                 script.based_on.get_or_insert_default().queries.push(query);
             }
         }
-        for query in script.statements.iter_mut().filter(|it| it.sql.ends_with(READ_MARK)) {
+        for query in
+            script.statements.iter_mut().filter(|statement| is_application_query(statement))
+        {
             if self.is_forced || self.reads_own_rows(query)? {
                 *query = Statement::new("SELECT 1");
             }

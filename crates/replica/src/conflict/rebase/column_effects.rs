@@ -10,7 +10,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    RowRole, WriteMode,
+    WriteMode,
     conflict::{Layer, database::Scratch},
 };
 
@@ -79,8 +79,7 @@ impl SchemaEffects {
             [&current, script].map(|it| it.write_set.details.schema_cookie);
         if cookie.is_none()
             || cookie != recorded_cookie
-            || script.has_unknown_triggers
-            || script.statements.iter().any(|it| it.sql == RowRole::UNKNOWN_TRIGGERS_SQL)
+            || script.derivation.as_ref().is_some_and(|derivation| derivation.has_unknown_triggers)
         {
             return Ok(None);
         }

@@ -1,13 +1,13 @@
 //! Keeps a resolution from separating a row of a derived script from its effects.
 //!
-//! Such a script has one statement for each row, also for those of triggers and cascades. A comment
-//! gives the statement's role. One without it may be the cause or the effect of any other.
+//! Such a script has one statement for each row, also for those of triggers and cascades. A statement
+//! without a [`RowRole`] may be the cause or the effect of any other.
 
 use std::collections::BTreeSet;
 
 use lazypage_core::{
     Error, Result, error,
-    script::{RowChange, RowChangeKind, Setting},
+    script::{RowChange, RowChangeKind, RowRole, Setting},
 };
 
 use super::column_effects::SchemaEffects;
@@ -19,47 +19,6 @@ use crate::conflict::{
     rewrite::{Form, Plan},
 };
 
-/// How the row of one statement of a derived script relates to the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RowRole {
-    /// It has no effect, with any values.
-    Independent,
-    /// The application has changed it. The effects with the same number may be due to that.
-    Cause(usize),
-    /// A [`Self::Cause`] that has had exactly one change.
-    SingleCause(usize),
-    /// Only triggers and cascades have changed it.
-    Effect(usize),
-}
-
-impl RowRole {
-    /// The statement by which release 0.3.0 stored `Script::has_unknown_triggers`.
-    pub const UNKNOWN_TRIGGERS_SQL: &str = "SELECT 1 AS has_unknown_triggers";
-
-    /// Returns the comment to append to the statement.
-    pub fn format_comment(self) -> String {
-        match self {
-            Self::Independent => " /* role: independent */".to_owned(),
-            Self::Cause(group) => format!(" /* role: cause {group} */"),
-            Self::SingleCause(group) => format!(" /* role: cause {group} single */"),
-            Self::Effect(group) => format!(" /* role: effect {group} */"),
-        }
-    }
-
-    fn parse_comment(sql: &str) -> Option<Self> {
-        let mut words = sql.rsplit_once(" /* role: ")?.1.split(' ');
-        match (words.next()?, words.next()?.parse()) {
-            ("independent", _) => Some(Self::Independent),
-            ("cause", Ok(group)) if words.next() == Some("single") => {
-                Some(Self::SingleCause(group))
-            }
-            ("cause", Ok(group)) => Some(Self::Cause(group)),
-            ("effect", Ok(group)) => Some(Self::Effect(group)),
-            _ => None,
-        }
-    }
-}
-
 /// Returns whether the derived script `original` deletes rows, and none of those stands for a change
 /// of a key, which must not cascade as a delete.
 pub(in crate::conflict) fn has_only_true_deletes(original: &Recording) -> bool {
@@ -68,7 +27,7 @@ pub(in crate::conflict) fn has_only_true_deletes(original: &Recording) -> bool {
         original.iterate_changes().filter(|it| it.kind == RowChangeKind::Delete).peekable(),
     );
     let has_role = |it: &RowChange| {
-        RowRole::parse_comment(&script.statements[it.statement_index as usize].sql).is_some()
+        script.statements[it.statement_index as usize].get_derivation().role.is_some()
     };
     script.is_derived()
         && deletes.peek().is_some()
@@ -117,7 +76,7 @@ pub(super) fn drop_effects(
     let mut effects = Vec::new();
     for (index, recorded) in original.statements.iter().enumerate() {
         let Some(change) = recorded.iterate_primary().next() else { continue };
-        let Some(role) = RowRole::parse_comment(&original.script.statements[index].sql) else {
+        let Some(role) = original.script.statements[index].get_derivation().role else {
             return Ok(false);
         };
         let resolved = rewritings[index].expected_changes.first();
