@@ -242,6 +242,10 @@ impl<'a> Reads<'a> {
         for (name, _) in schema.iterate_accessed_trees(read_pages) {
             if names.has_name(name) && schema.find_table(name).is_some() {
                 **self.read_ranges.entry((name, names.clone())).or_default() |= &*pages;
+                // The base can lack the entry of a written row in a partial or expression index.
+                if self.write_pages.contains(schema.get_table_root(name) - 1) {
+                    self.row_columns.entry(name).or_default().add_names(names);
+                }
             }
         }
     }

@@ -188,10 +188,15 @@ impl Table {
     }
 
     /// Returns its key and the other columns for which `is_selected`, as the result of a query. Also
-    /// returns whether there is such a column.
+    /// returns whether there is such a column. A generated column selects all, because the transaction may
+    /// have read it with other values of its inputs.
     pub fn format_selection(&self, is_selected: impl Fn(&str) -> bool) -> (String, bool) {
         let key_names = self.list_quoted_key_names();
-        let names = self.all_names.iter().filter(|it| is_selected(it)).map(|it| quote_name(it));
+        let is_generated = |name: &String| self.columns.iter().all(|column| column.name != *name);
+        let selects_all = self.has_generated_column()
+            && self.all_names.iter().any(|name| is_selected(name) && is_generated(name));
+        let names = self.all_names.iter().filter(|name| selects_all || is_selected(name));
+        let names = names.map(|name| quote_name(name));
         let names = Vec::from_iter(names.filter(|name| !key_names.contains(name)));
         let has_column = !names.is_empty();
         ([key_names, names].concat().join(", "), has_column)
