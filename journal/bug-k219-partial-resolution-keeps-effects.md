@@ -1,6 +1,6 @@
 # K219: `theirs` on an offline COMMIT commits the effects of the omitted row
 
-Status: partly fixed. `theirs` is still refused if it would keep the effects of a column that it omits, or if the events do not attribute those.
+Status: partly fixed. Triggers that update rows run again ([extension-read-ranges.md](extension-read-ranges.md)). With other triggers, `theirs` is still refused if it would keep the effects of a column that it omits, or if the events do not attribute those.
 
 ## Found by
 A model tester of the clients.

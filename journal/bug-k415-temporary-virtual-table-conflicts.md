@@ -1,6 +1,6 @@
 # K415: a temporary virtual table causes a false conflict
 
-Status: open. No attempt was made
+Status: fixed. Only the accessed key ranges count as read: [extension-read-ranges.md](extension-read-ranges.md)
 
 Found by a model tester of the fix of K393. An offline COMMIT that used a temporary FTS5 or R*Tree table conflicted with a commit to an unrelated table.
 

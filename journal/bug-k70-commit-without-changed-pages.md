@@ -1,6 +1,6 @@
 # K70: the extension acknowledges a stale COMMIT that changes no page
 
-Status: partly fixed. An assignment of the current value that neither a callback nor a replay confirms is listed as a read, and `mine` omits it. The rest has an argument that the extension's interface cannot show it, and no attempt.
+Status: fixed. If the assigned row is not known, `mine` is refused and a supplied value commits: [extension-read-ranges.md](extension-read-ranges.md). The rest of this file describes release 0.3.0.
 
 ## Found by
 A model tester of the connectors.
