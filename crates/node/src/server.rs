@@ -65,6 +65,7 @@ impl Consensus {
             .with_context(|| format!("cannot load keys from {}", config.key_dir.display()))?;
         let peers = PeerClient::new(&identity);
         let directory = Directory::open(Some(config.data_dir.join("topology")), &config.nodes);
+        directory.check_failure()?;
         check_shard_count(&directory.get_topology(), config)?;
         let guard = PeerGuard {
             node_id: config.id,

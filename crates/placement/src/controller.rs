@@ -94,6 +94,11 @@ impl Controller {
                 // A refusal is committed too.
                 let mut result = Ok(());
                 let commit = self.commit_change(|next| {
+                    if let Change::RaiseClusterVersion(version) = change
+                        && let Err(refusal) = self.build_status().check_version_support(version)
+                    {
+                        next.refuse_change(change_id, &refusal);
+                    }
                     result = next.apply_change_once(change_id, change);
                     Ok(())
                 });
@@ -110,8 +115,14 @@ impl Controller {
                 if let Some(refusal) = self.check_new_address(&address) {
                     return refusal;
                 }
-                let topology_version = request.topology_version;
-                let status = NodeStatus { is_live: true, topology_version, replicas, load };
+                let Request { topology_version, max_cluster_version, .. } = request;
+                let status = NodeStatus {
+                    is_live: true,
+                    topology_version,
+                    replicas,
+                    load,
+                    max_cluster_version,
+                };
                 self.record_heartbeat(address, bootstrap_id, status).await
             }
         };

@@ -12,10 +12,10 @@ use std::sync::{Arc, OnceLock};
 use atomic_write_file::AtomicWriteFile;
 use lazypage_consensus::{Host, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
-use crate::format::{decode_topology, encode_value};
-use crate::{Error, NodeAddress, Topology};
+use crate::format::{decode_topology, encode_value, is_from_later_release};
+use crate::{Error, MAX_CLUSTER_VERSION, NodeAddress, Topology};
 
 /// The newest committed topology that this node knows, and the addresses of the nodes.
 pub struct Directory {
@@ -24,6 +24,9 @@ pub struct Directory {
     configured_nodes: Mutex<BTreeMap<NodeId, NodeAddress>>,
     topology: watch::Sender<Arc<Topology>>,
     log: OnceLock<LogIdentity>,
+    pub(crate) max_cluster_version: u32,
+    /// Why the node must stop.
+    pub(crate) failure: SetOnce<Error>,
 }
 
 /// What the node's write-ahead log held when the node started.
@@ -37,19 +40,57 @@ impl Directory {
     /// Reads the copy at `path`, if there is a valid one. Without `path`, nothing is stored.
     /// An address in `configured_nodes` overrides the one in the topology, until that one changes.
     pub fn open(path: Option<PathBuf>, configured_nodes: &[NodeAddress]) -> Arc<Self> {
+        Self::open_with_max_version(path, configured_nodes, MAX_CLUSTER_VERSION)
+    }
+
+    /// Like [`Self::open`], for a node that supports the cluster versions up to `max_cluster_version`.
+    pub fn open_with_max_version(
+        path: Option<PathBuf>,
+        configured_nodes: &[NodeAddress],
+        max_cluster_version: u32,
+    ) -> Arc<Self> {
+        let failure = SetOnce::new();
         let data = path.as_ref().and_then(|path| fs::read(path).ok());
         let topology = data.and_then(|data| {
-            let warn = |error: &_| tracing::warn!(?path, %error, "ignoring the stored topology");
-            decode_topology(&data).inspect_err(warn).ok()
+            let report_error = |error: &Error| {
+                if is_from_later_release(&data) {
+                    _ = failure.set(Error::Refused(format!("a later release has written the file `topology`; upgrade this node: {error}")));
+                } else {
+                    tracing::warn!(?path, %error, "ignoring the stored topology");
+                }
+            };
+            decode_topology(&data).inspect_err(report_error).ok()
         });
-        Arc::new(Self {
+        let directory = Arc::new(Self {
             path,
             configured_nodes: Mutex::new(
                 configured_nodes.iter().map(|it| (it.id, it.clone())).collect(),
             ),
             log: OnceLock::new(),
             topology: watch::Sender::new(Arc::new(topology.unwrap_or_default())),
-        })
+            max_cluster_version,
+            failure,
+        });
+        _ = directory.check_cluster_version(directory.get_topology().cluster_version);
+        directory
+    }
+
+    /// Fails if the node must not run, as in a cluster whose version it does not support.
+    pub fn check_failure(&self) -> Result<(), Error> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Fails, and makes the node stop, if it does not support `version`, which its cluster has.
+    pub(crate) fn check_cluster_version(&self, version: u32) -> Result<(), Error> {
+        let max_version = self.max_cluster_version;
+        if version <= max_version {
+            return Ok(());
+        }
+        let error = Error::Refused(format!(
+            "the cluster version is {version}, and this release supports only {max_version}; upgrade this node"
+        ));
+        _ = self.failure.set(error.clone());
+        Err(error)
     }
 
     /// Fails if the log of `host` belongs to another cluster than the stored topology.
@@ -117,6 +158,7 @@ impl Directory {
             let is_newer = topology.version > current.version
                 && cluster_id.zip(topology.cluster_id).is_none_or(|(own, other)| own == other);
             if is_newer {
+                _ = self.check_cluster_version(topology.cluster_version);
                 self.configured_nodes.lock().retain(|id, _| {
                     self.log.get().is_none_or(|log| log.node_id == *id)
                         || !has_moved(*id, current, &topology)

@@ -6,6 +6,7 @@ use lazypage_core::format::{self, DecodeError, Input};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::cluster_version::FIRST_CLUSTER_VERSION;
 use crate::{Error, Topology};
 
 pub(crate) const FORMAT_VERSION: u8 = 4;
@@ -56,6 +57,12 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
     }
 }
 
+/// Returns whether `data` is an intact topology whose version or tags this release does not know.
+pub(crate) fn is_from_later_release(data: &[u8]) -> bool {
+    split_payload(data).is_ok_and(|(version, _)| version >= FORMAT_VERSION)
+        && decode_topology(data).is_err()
+}
+
 /// Decodes a stored topology, and derives what an earlier release recorded elsewhere.
 pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
     let (version, payload) = split_payload(data)?;
@@ -67,6 +74,9 @@ pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
         _ => return Err(create_version_error(version)),
     };
     let mut topology: Topology = topology.map_err(convert_decode_error)?;
+    if version < FORMAT_VERSION {
+        topology.cluster_version = FIRST_CLUSTER_VERSION;
+    }
     if version < 3 {
         topology.admits_disks_without_id = topology.cluster_id.is_none();
         topology.confirm_addresses();
@@ -94,7 +104,37 @@ mod tests {
         expected.recent_change_ids.insert_id(9, ());
         expected.storage.start_ids.insert_id(9, ());
         expected.admits_disks_without_id = true;
+        expected.cluster_version = FIRST_CLUSTER_VERSION;
         assert_eq!(decode_topology(&data), Ok(expected));
+    }
+
+    #[test]
+    fn topology_file_of_a_later_release_stops_the_node_and_a_damaged_one_does_not() {
+        #[derive(Serialize)]
+        struct LaterTopology {
+            #[serde(with = "format::Optional::<100>")]
+            new_field: bool,
+        }
+
+        let build_topology =
+            |cluster_version| encode_value(&Topology { cluster_version, ..Topology::default() });
+        for (data, expected_cause) in [
+            (build_topology(crate::MAX_CLUSTER_VERSION), None),
+            (build_topology(99).slice(..6), None),
+            (build_topology(99), Some("the cluster version is 99")),
+            (encode_value(&LaterTopology { new_field: true }), Some("field 100 of Topology")),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, data).unwrap();
+            match (
+                crate::Directory::open(Some(file.path().into()), &[]).check_failure(),
+                expected_cause,
+            ) {
+                (Ok(()), None) => {}
+                (Err(error), Some(cause)) if error.to_string().contains(cause) => {}
+                (result, _) => panic!("expected {expected_cause:?}, got {result:?}"),
+            }
+        }
     }
 
     proptest! {
@@ -103,7 +143,7 @@ mod tests {
             topology_version: u64, device: String, index: prop::sample::Index, value: u8,
         ) {
             let operation = Operation::Change(topology_version, Change::RevokeDevice(device));
-            let data = encode_value(&Request { topology_version, operation });
+            let data = encode_value(&Request { topology_version, operation, max_cluster_version: 4 });
             prop_assert_eq!(&encode_value(&decode_value::<Request>(&data)?), &data);
             let mut payload = data[5..].to_vec();
             *index.get_mut(&mut payload) = value;

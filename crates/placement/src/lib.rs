@@ -14,6 +14,7 @@
 #![warn(missing_docs)]
 
 mod agent;
+mod cluster_version;
 mod config;
 mod controller;
 mod directory;
@@ -35,6 +36,7 @@ mod storage_state;
 mod topology;
 mod zones;
 
+pub use cluster_version::MAX_CLUSTER_VERSION;
 pub use config::PlacementConfig;
 pub use directory::Directory;
 pub use load::NodeLoad;

@@ -34,6 +34,8 @@ struct Trailer {
     /// In a cluster of an earlier release: whether the sender and the target have stored its id.
     /// Nothing else tells a disk of release 0.1.0 from that of another cluster.
     have_stored_id: [Option<bool>; 2],
+    /// That of the sender's topology, so the request has no field of a later version.
+    cluster_version: u32,
 }
 
 fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
@@ -99,6 +101,7 @@ impl PeerGuard {
             sender_bootstrap_id: bootstrap_ids.get(&sender_id).copied().flatten(),
             target_bootstrap_id: bootstrap_ids.get(&target_id).copied().flatten(),
             have_stored_id: [sender_id, target_id].map(has_stored_id),
+            cluster_version: topology.cluster_version,
         }
     }
 
@@ -145,6 +148,9 @@ impl PeerGuard {
         if trailer.names_other_cluster(&expected) {
             return Err(format!("nodes {sender_id} and {node_id} {OTHER_CLUSTER_REASON}"));
         }
+        self.directory
+            .check_cluster_version(trailer.cluster_version.max(expected.cluster_version))
+            .map_err(|error| format!("node {node_id}: {error}"))?;
         if *shard_count != self.shard_count {
             return Err(format!(
                 "shard_count is {shard_count} on node {sender_id}, and {} on node {node_id}",
@@ -224,6 +230,22 @@ mod tests {
                 [expected; 2],
                 "{name}"
             );
+        }
+    }
+
+    #[test]
+    fn request_with_a_higher_cluster_version_stops_only_a_node_of_that_cluster() {
+        let sender = create_guard(1, Some(7), Some(&[]));
+        let topology = Topology {
+            version: 2,
+            cluster_version: crate::MAX_CLUSTER_VERSION + 1,
+            ..Topology::clone(&sender.directory.get_topology())
+        };
+        sender.directory.update_topology(topology.into());
+        for cluster_id in [7, 8] {
+            let receiver = create_guard(2, Some(cluster_id), Some(&[]));
+            assert!(!is_accepted(&sender, &receiver));
+            assert_eq!(receiver.directory.check_failure().is_err(), cluster_id == 7);
         }
     }
 

@@ -28,6 +28,8 @@ pub struct NodeStatus {
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
     /// The load in its last heartbeat.
     pub load: NodeLoad,
+    /// The highest cluster version that it supports, according to its last heartbeat.
+    pub max_cluster_version: u32,
 }
 
 /// The intended and the observed state of the cluster.
@@ -76,6 +78,8 @@ pub(crate) enum Operation {
 pub(crate) struct Request {
     pub topology_version: u64,
     pub operation: Operation,
+    /// The highest cluster version that the sender supports.
+    pub max_cluster_version: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,6 +92,8 @@ pub(crate) enum Outcome {
     Replicas(BTreeMap<GroupId, GroupStatus>),
     /// Refuses a heartbeat, because a process with the same node id runs at this address.
     DuplicateNode(String),
+    /// Refuses any request, because the sender does not support this cluster version.
+    UnsupportedClusterVersion(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,6 @@ use lazypage_consensus::{
     BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Membership, Network, NodeId,
 };
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -54,8 +53,6 @@ struct Service {
     /// The node that is thought to lead the metadata group, and the number of wrong guesses.
     controller_hint: Mutex<(Option<NodeId>, usize)>,
     tasks: Mutex<JoinSet<()>>,
-    /// Why the node must stop.
-    failure: SetOnce<Error>,
 }
 
 /// The placement service of one node. Clones share it, and it runs until [`Placement::stop`].
@@ -76,6 +73,7 @@ impl Placement {
         let address = (directory.get_address(node_id)).ok_or_else(|| {
             Error::Refused(format!("no address is configured for node {node_id}"))
         })?;
+        directory.check_failure()?;
         directory.attach_log(&host)?;
         let bootstrap_id = directory.get_topology().bootstrap_ids.get(&node_id).copied().flatten();
         let agent = Agent {
@@ -95,7 +93,6 @@ impl Placement {
         let service = Arc::new(Service {
             is_saturated: AtomicBool::new(false),
             agent,
-            failure: SetOnce::new(),
             network,
             controller_hint,
             tasks,
@@ -127,9 +124,10 @@ impl Placement {
         self.0.call_with_retries(Operation::Update(update)).await.map(drop)
     }
 
-    /// Resolves when the node must stop, because another process has replaced it.
+    /// Resolves when the node must stop, because another process has replaced it, or because it
+    /// does not support the cluster version.
     pub async fn wait_for_failure(&self) -> Error {
-        self.0.failure.wait().await.clone()
+        self.0.agent.directory.failure.wait().await.clone()
     }
 
     /// Returns the controller's view of the cluster. If there is no controller, the error says
@@ -242,6 +240,14 @@ impl Placement {
 
 impl Service {
     async fn handle_request(&self, request: Request) -> Reply {
+        let cluster_version = self.agent.directory.get_topology().cluster_version;
+        if request.max_cluster_version < cluster_version {
+            // The sender may be unable to decode the topology.
+            return Reply {
+                topology: None,
+                outcome: Outcome::UnsupportedClusterVersion(cluster_version),
+            };
+        }
         let known_version = request.topology_version;
         let controller = self.agent.controller.lock().clone();
         let outcome = match (&request.operation, controller) {
@@ -291,7 +297,8 @@ impl Service {
     /// Sends `operation` to `target`, and adopts a newer topology from the reply.
     async fn call_node(&self, target: NodeId, operation: Operation) -> Option<Outcome> {
         let topology_version = self.agent.directory.get_topology().version;
-        let request = Request { topology_version, operation };
+        let max_cluster_version = self.agent.directory.max_cluster_version;
+        let request = Request { topology_version, operation, max_cluster_version };
         let Reply { topology, outcome } = if target == self.agent.address.id {
             self.handle_request(request).await
         } else {
@@ -299,6 +306,10 @@ impl Service {
                 .ok()?
         };
         topology.into_iter().for_each(|topology| self.agent.directory.update_topology(topology));
+        if let Outcome::UnsupportedClusterVersion(version) = outcome {
+            _ = self.agent.directory.check_cluster_version(version);
+            return None;
+        }
         Some(outcome)
     }
 
@@ -396,7 +407,7 @@ impl Service {
                     if !self.agent.replicas.lock().is_empty()
                         && other != self.agent.address.peer_address
                     {
-                        _ = self.failure.set(Error::Refused(reason));
+                        _ = self.agent.directory.failure.set(Error::Refused(reason));
                     }
                     self.agent.config.heartbeat_interval
                 }

@@ -9,7 +9,7 @@ use lazypage_core::version2::added_field;
 use lazypage_core::zones::{MIN_ZONE_COUNT, check_zone_name, check_zones};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, RevocationState, StorageState, planner};
+use crate::{Error, MAX_CLUSTER_VERSION, RevocationState, StorageState, planner};
 
 /// The Raft group that stores the topology. Shards are the groups from 0.
 pub const METADATA_GROUP_ID: GroupId = GroupId::MAX;
@@ -144,6 +144,8 @@ pub struct Topology {
     /// Whether the cluster had no id at its upgrade, so that a disk without one may belong to it.
     #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub admits_disks_without_id: bool,
+    /// Enables the fields of commands and stored records that were added up to this version.
+    pub cluster_version: u32,
 }
 
 /// An operator's request. Repeating one has no further effect.
@@ -162,6 +164,8 @@ pub enum Change {
     RevokeDevice(String),
     /// Accepts a revoked device's tokens again.
     RestoreDevice(String),
+    /// Raises the cluster version to at least this one. Every node must support it.
+    RaiseClusterVersion(u32),
 }
 
 fn require(condition: bool, describe_failure: impl FnOnce() -> String) -> Result<(), Error> {
@@ -185,7 +189,8 @@ impl Topology {
         check_zones("node", &zones).map_err(|error| Error::Refused(error.message))?;
         let group_ids = (0..shard_count).chain([METADATA_GROUP_ID]);
         let groups = group_ids.map(|group_id| (group_id, Assignment::default())).collect();
-        let mut topology = Self { version: 1, groups, ..Default::default() };
+        let mut topology =
+            Self { version: 1, groups, cluster_version: MAX_CLUSTER_VERSION, ..Default::default() };
         for address in nodes {
             topology.apply_change(Change::AddNode(address.clone()))?;
         }
@@ -262,6 +267,10 @@ impl Topology {
                 })?;
                 devices.insert(device);
                 self.revocations.sequence = self.revocations.sequence.saturating_add(1);
+                Ok(())
+            }
+            Change::RaiseClusterVersion(version) => {
+                self.cluster_version = self.cluster_version.max(version);
                 Ok(())
             }
             Change::RestoreDevice(device) => {

@@ -13,8 +13,8 @@ use lazypage_consensus::{
     ProposeError, SnapshotFuture, StateMachine,
 };
 use lazypage_placement::{
-    Change, ClusterStatus, Directory, Error, NodeAddress, Placement, ShardHost, Update,
-    bootstrap_cluster,
+    Change, ClusterStatus, Directory, Error, MAX_CLUSTER_VERSION, NodeAddress, Placement,
+    ShardHost, Update, bootstrap_cluster,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -182,11 +182,15 @@ impl Fixture {
 
     /// Starts a node without a stored topology.
     async fn start_node(&self, node_id: NodeId) {
+        self.start_node_with_max_version(node_id, MAX_CLUSTER_VERSION).await;
+    }
+
+    async fn start_node_with_max_version(&self, node_id: NodeId, max_version: u32) {
         self.crash_node(node_id).await;
         let addresses = [&self.initial_nodes[..], &[build_address(node_id)]].concat();
         self.start_service(
             self.cluster.restart_node(node_id).await,
-            Directory::open(None, &addresses),
+            Directory::open_with_max_version(None, &addresses, max_version),
         );
     }
 
@@ -444,6 +448,54 @@ async fn revocation_reaches_every_node_and_survives_a_restart_of_all() {
     }
     fixture.wait_for_balance((1..=4).collect()).await;
     assert_eq!(count_refusing_nodes(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_can_be_rolled_back_until_the_cluster_version_is_raised() {
+    let (old_version, new_version) = (MAX_CLUSTER_VERSION, MAX_CLUSTER_VERSION + 1);
+    let fixture = Fixture::start(3).await;
+    let restart_node = async |node_id, max_version| {
+        fixture.start_node_with_max_version(node_id, max_version).await;
+        fixture.wait_for_balance((1..=3).collect()).await;
+        sleep(Duration::from_secs(5)).await;
+    };
+    let raise_version = async |change_id, version| {
+        let placement = fixture.get_node(1).placement;
+        let result = placement.submit_change(change_id, Change::RaiseClusterVersion(version)).await;
+        let topology = placement.get_cluster_status().await.unwrap().topology;
+        (result.map_err(|error| error.to_string()), topology.cluster_version)
+    };
+    let check_refusal = async |change_id, expected_cause| {
+        let (result, version) = raise_version(change_id, new_version).await;
+        assert!(result.as_ref().is_err_and(|error| error.contains(expected_cause)), "{result:?}");
+        assert_eq!(version, old_version);
+    };
+    for node_id in 1..=3 {
+        restart_node(node_id, new_version).await;
+    }
+    fixture.crash_node(3).await;
+    sleep(Duration::from_secs(20)).await;
+    check_refusal(1, "node 3 is not live").await;
+    restart_node(3, old_version).await;
+    check_refusal(2, "node 3 supports only").await;
+    restart_node(3, new_version).await;
+    // A delayed duplicate of a refused change has no effect.
+    check_refusal(2, "node 3 supports only").await;
+    assert_eq!(raise_version(3, new_version).await, (Ok(()), new_version));
+    assert_eq!(raise_version(4, old_version).await, (Ok(()), new_version));
+
+    // Node 3 is a member, and node 4 tries to join.
+    for node_id in [4, 3] {
+        fixture.start_node_with_max_version(node_id, old_version).await;
+        let placement = fixture.get_node(node_id).placement;
+        let failure = tokio::time::timeout(Duration::from_secs(5), placement.wait_for_failure());
+        let error = failure.await.unwrap().to_string();
+        assert!(error.contains(&format!("the cluster version is {new_version}")), "{error}");
+        fixture.crash_node(node_id).await;
+    }
+    assert_eq!(fixture.get_node(1).directory.list_nodes(), [1, 2, 3]);
+    restart_node(3, new_version).await;
+    fixture.finish_load().await;
 }
 
 #[tokio::test]

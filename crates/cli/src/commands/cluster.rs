@@ -95,6 +95,9 @@ pub enum ClusterCommand {
         #[command(flatten)]
         target: ClusterTarget,
     },
+    /// Raise the cluster version to the highest one that all nodes support. No node can be rolled
+    /// back afterwards
+    FinishUpgrade(ClusterTarget),
     /// After a lost majority, continue from one surviving node. Run it on that node's machine
     Force {
         #[command(flatten)]
@@ -127,6 +130,11 @@ pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) ->
             let cluster = target.data_dir.as_deref().map(open_cluster).transpose()?;
             let local_config = cluster.map(|cluster| select_local_config(global, &cluster));
             recover_without_nodes(local_config.as_ref().unwrap_or(global), &lost_nodes)
+        }
+        ClusterCommand::FinishUpgrade(target) => {
+            let cluster = target.data_dir.as_deref().map(open_cluster).transpose()?;
+            let local_config = cluster.map(|cluster| select_local_config(global, &cluster));
+            topology::raise_cluster_version(local_config.as_ref().unwrap_or(global))
         }
         ClusterCommand::Force { arguments, target } => {
             force_node(global, target.data_dir.as_deref(), &arguments)

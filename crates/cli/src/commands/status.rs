@@ -58,6 +58,7 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         "cpu_percent",
         "max_lag_entries",
         "log_bytes",
+        "max_cluster_version",
     ];
     let mut report =
         Report::from_list("nodes", list_nodes(&status), &[&node_columns, zone_column].concat());
@@ -84,10 +85,15 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         let columns = ["process", "step", "shard_count", "message"];
         report.append_report(Report::from_list("storage_faults", storage_faults, &columns));
     }
-    let totals = json!({ "volume_count": volume_count, "stored_bytes": stored_bytes, "unflushed_bytes": unflushed_bytes });
+    let totals = json!({
+        "cluster_version": status.topology.cluster_version,
+        "volume_count": volume_count,
+        "stored_bytes": stored_bytes,
+        "unflushed_bytes": unflushed_bytes,
+    });
     report.append_report(Report::from_fields(
         totals,
-        &["volume_count", "stored_bytes", "unflushed_bytes"],
+        &["cluster_version", "volume_count", "stored_bytes", "unflushed_bytes"],
     ));
     match stores {
         Ok(stores) if stores.is_empty() => {}
@@ -150,6 +156,7 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
             "leader_count": leaders.iter().filter(|(leader_id, _)| leader_id == node_id).count(),
             "cpu_percent": (observed.load.utilization * 100.0).round() as u64,
             "max_lag_entries": lags.max().unwrap_or(0),
+            "max_cluster_version": observed.is_live.then_some(observed.max_cluster_version),
             "log_bytes": observed.replicas.values().map(|it| it.metrics.log_bytes).sum::<u64>(),
         })
     });

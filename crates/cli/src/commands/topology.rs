@@ -52,6 +52,21 @@ pub fn change_member(global: &GlobalArguments, name: &str, state: TargetState) -
     Ok(Report::new(json!({ "name": name, "state": state }), format!("{name} is {state}")))
 }
 
+/// Raises the cluster version to the highest one that all nodes support.
+pub fn raise_cluster_version(global: &GlobalArguments) -> Result<Report> {
+    let admin = global.connect_admin()?;
+    let status = get_cluster_status(&admin)?;
+    let version = status
+        .find_supported_version()
+        .ok_or_else(|| error!(Unavailable, "no node has reported its version yet"))?;
+    submit_change(&admin, &Change::RaiseClusterVersion(version))?;
+    let version = version.max(status.topology.cluster_version);
+    Ok(Report::new(
+        json!({ "cluster_version": version }),
+        format!("the cluster version is {version}"),
+    ))
+}
+
 pub fn submit_change(admin: &Admin, change: &Change) -> Result<()> {
     admin.change_topology(serde_json::to_string(change)?)?;
     Ok(())
