@@ -6,7 +6,7 @@ use std::{sync::Arc, task::Poll};
 
 use futures::StreamExt;
 use lazypage_core::{
-    Error, ErrorKind, Lsn, PageIndex, PageSet, Result, bail,
+    Error, ErrorKind, ErrorReason, Lsn, PageIndex, PageSet, Result, bail,
     script::Script,
     transport::FrameStream,
     wire::{Frame, QueryRows},
@@ -92,13 +92,11 @@ impl Engine {
     }
 }
 
-const PARTIAL_VIEW_MESSAGE: &str = "cannot fetch the pages that a queued write has changed";
-
 /// Returns whether `error` is a miss, also after [`PageReader::explain_miss`].
 #[cfg(feature = "sql")]
 pub(crate) fn is_miss(error: &Error) -> bool {
     error.kind == ErrorKind::NotResident
-        || (error.kind.is_transient() && error.message.starts_with(PARTIAL_VIEW_MESSAGE))
+        || (error.kind.is_transient() && error.reason == Some(ErrorReason::IncompleteView))
 }
 
 pub(crate) struct PageReader {
@@ -183,8 +181,16 @@ impl PageReader {
         shared.is_unreachable = false;
         match self.view.completion_error.clone().filter(|_| self.may_fetch && !shared.is_offline) {
             Some(cause) => {
-                let message = format!("{PARTIAL_VIEW_MESSAGE}: {}", cause.message);
-                Error { message, is_from_page_source: true, ..cause }
+                let message = format!(
+                    "cannot fetch the pages that a queued write has changed: {}",
+                    cause.message
+                );
+                Error {
+                    message,
+                    is_from_page_source: true,
+                    reason: Some(ErrorReason::IncompleteView),
+                    ..cause
+                }
             }
             None => error,
         }

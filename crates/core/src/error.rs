@@ -84,6 +84,15 @@ impl fmt::Display for ErrorKind {
     }
 }
 
+/// Why a device has made an error, where its own code must tell that from others of the same kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorReason {
+    /// The write was queued until a write that it requires failed.
+    FailedRequirement,
+    /// A page is missing from a partial view, because the network failed while completing the view.
+    IncompleteView,
+}
+
 /// A failure, with what the caller needs in order to react.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("{kind}: {message}")]
@@ -107,6 +116,7 @@ pub struct Error {
     /// A page could not be read, so the error says nothing about the script that needed the page.
     #[serde(with = "version2::added_field")]
     pub is_from_page_source: bool,
+    pub reason: Option<ErrorReason>,
 }
 
 impl Error {
@@ -122,6 +132,7 @@ impl Error {
             sqlite_code: None,
             is_queued: false,
             is_from_page_source: false,
+            reason: None,
         }
     }
 

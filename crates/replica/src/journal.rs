@@ -64,9 +64,13 @@ impl StoredContent<'_> {
         ))
     }
 
-    fn decode_payload<T: DeserializeOwned>(&self, schema: &Schema, payload: &[u8]) -> Result<T> {
+    fn decode_payload<T: DeserializeOwned>(
+        &self,
+        schema: &Schema,
+        mut payload: &[u8],
+    ) -> Result<T> {
         Layout::from_version(self.version)
-            .decode_value(schema, payload)
+            .take_value(schema, &mut payload)
             .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, "a record", cause))
     }
 }

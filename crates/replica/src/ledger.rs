@@ -217,12 +217,17 @@ fn decode_content(stored: StoredContent) -> Result<(Content, bool)> {
     if stored.version == 1 {
         let (checkpoint, records) = stored
             .decode_payloads(&VERSION1_LEDGER_CONTENT, &Schema::List(&VERSION1_LEDGER_CHANGE))?;
-        return Ok((version1::convert_content(checkpoint, records), true));
+        let mut content = version1::convert_content(checkpoint, records);
+        content.derive_error_reasons();
+        return Ok((content, true));
     }
     let (mut content, records): (Content, Vec<Vec<Change>>) =
         stored.decode_payloads(&LEDGER_CONTENT, &Schema::List(&LEDGER_CHANGE))?;
     content.entries.rebuild_index();
     records.into_iter().flatten().for_each(|change| content.apply_change(change));
+    if stored.version <= 3 {
+        content.derive_error_reasons();
+    }
     Ok((content, false))
 }
 

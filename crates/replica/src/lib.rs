@@ -40,6 +40,7 @@ mod transfer;
 mod upload;
 mod version1;
 mod version2;
+mod version3;
 mod working_set;
 
 pub use backoff::Backoff;

@@ -6,13 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::{Error, TransactionId, error, script::Script};
+use lazypage_core::{Error, ErrorReason, TransactionId, error, script::Script};
 use serde::{Deserialize, Serialize};
 
 use super::Footprint;
 use crate::{EntryState, OutboxEntry, ReplicaState, ledger::Change};
-
-const BLOCKING_MESSAGE_PREFIX: &str = "this write depends on write";
 
 /// The sequences of the entries that one entry requires, ascending. Some may have left the outbox.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,7 +53,7 @@ impl OutboxEntry {
         matches!(
             &self.state,
             EntryState::Refused { error, .. } | EntryState::Cancelling(error)
-                if error.message.starts_with(BLOCKING_MESSAGE_PREFIX)
+                if error.reason == Some(ErrorReason::FailedRequirement)
         )
     }
 
@@ -205,5 +203,6 @@ impl ReplicaState {
 }
 
 pub(super) fn describe_blocking(cause: TransactionId) -> Error {
-    error!(Blocked, "{BLOCKING_MESSAGE_PREFIX} {cause}, which did not succeed")
+    let error = error!(Blocked, "this write depends on write {cause}, which did not succeed");
+    Error { reason: Some(ErrorReason::FailedRequirement), ..error }
 }
