@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use lazypage_consensus::testing::{MemoryDisk, MemoryNetwork};
 use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions};
-use lazypage_fuzz::{build_placement_value, open_host, run_async};
+use lazypage_fuzz::{FORMAT_VERSION, build_placement_value, open_host, run_async};
 use lazypage_placement::{
     Directory, NodeAddress, Placement, PlacementConfig, ShardHost, bootstrap_cluster,
 };
@@ -44,7 +44,9 @@ libfuzzer_sys::fuzz_target!(|payloads: Vec<&[u8]>| {
         placement.get_cluster_status().await.unwrap();
         for payload in payloads {
             _ = placement.handle_request(payload.to_vec().into()).await;
-            _ = placement.handle_request(build_placement_value(payload).into()).await;
+            _ = placement
+                .handle_request(build_placement_value(FORMAT_VERSION, payload).into())
+                .await;
         }
         tokio::time::sleep(2 * planner_interval).await;
         placement.stop();

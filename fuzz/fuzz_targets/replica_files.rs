@@ -26,13 +26,17 @@ type Payloads<'a> = Vec<&'a [u8]>;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Payloads, Payloads, &[u8])| {
     let (version_index, state_prefixes, index_payloads, raw_bytes) = input;
-    let version = 1 + version_index % 3;
+    let version = 1 + version_index % lazypage_fuzz::FORMAT_VERSION;
     // Zeros complete the remaining fields of a record, and the decoder ignores trailing bytes.
     let mut state_payloads: Vec<_> =
         state_prefixes.into_iter().map(|prefix| [prefix, &[0; 128]].concat()).collect();
     // Records are applied only after a checkpoint that starts with the volume's name.
     if let Some(checkpoint) = state_payloads.first_mut() {
-        checkpoint.splice(..0, *b"\x01v");
+        match version {
+            ..=3 => drop(checkpoint.splice(..0, *b"\x01v")),
+            // The first byte is the header of the map.
+            _ => drop(checkpoint.splice(1..1, *b"\x00\x61v")),
+        }
     }
     let state_payloads: Vec<_> = state_payloads.iter().map(Vec::as_slice).collect();
     let files = [

@@ -10,6 +10,9 @@ use lazypage_shard::{Shard, ShardConfig};
 use object_store::memory::InMemory;
 use serde::Serialize;
 
+/// The newest version of the stored formats and messages.
+pub const FORMAT_VERSION: u8 = 4;
+
 /// Returns the postcard encoding of `value`. Unlike `==`, it treats a NaN as equal to itself.
 pub fn serialize_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
@@ -30,9 +33,10 @@ pub fn build_wire_messages(body: &[u8]) -> [Vec<u8>; 3] {
     [(0, body), (1, &compressed), (2, &compressed)].map(|(tag, payload)| [&[tag], payload].concat())
 }
 
-/// Returns `payload` after the placement format's version and a valid checksum.
-pub fn build_placement_value(payload: &[u8]) -> Vec<u8> {
-    [&[1], &crc32c::crc32c(payload).to_le_bytes()[..], payload].concat()
+/// Returns `payload` after the placement format's `version` and a valid checksum.
+pub fn build_placement_value(version: u8, payload: &[u8]) -> Vec<u8> {
+    let seed = if version < 3 { 0 } else { crc32c::crc32c(&[version]) };
+    [&[version], &crc32c::crc32c_append(seed, payload).to_le_bytes()[..], payload].concat()
 }
 
 /// Returns `bytes`, truncated or padded with zeros to `length`.
