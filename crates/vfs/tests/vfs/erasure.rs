@@ -1,11 +1,12 @@
 //! No commit leaves a deleted value in the pages.
 
 use std::collections::BTreeSet;
+use std::ffi::c_int;
 
 use lazypage_core::PageSize;
 use lazypage_vfs::{MemorySource, with_environment};
 use rand::prelude::*;
-use rusqlite::Connection;
+use rusqlite::{Connection, ffi};
 
 use crate::support::{connect_to, create_volume, export_volume, query_rows};
 
@@ -48,6 +49,18 @@ fn random_transactions_leave_no_deleted_value() {
         let (auto_vacuum, cache_size) = (seed / 3 % 3, [5, 2000][seed as usize / 9]);
         let source = MemorySource::new(PageSize::new(page_size).unwrap(), &[]);
         let (connection, model) = (connect_to(&source), Connection::open_in_memory().unwrap());
+        let mut reserved_bytes: c_int = [0, 13][seed as usize % 2];
+        // SAFETY: the connection is open, and this file control takes an integer.
+        let code = unsafe {
+            let (operation, argument) = (ffi::SQLITE_FCNTL_RESERVE_BYTES, &raw mut reserved_bytes);
+            ffi::sqlite3_file_control(
+                connection.handle(),
+                c"main".as_ptr(),
+                operation,
+                argument.cast(),
+            )
+        };
+        assert_eq!(code, ffi::SQLITE_OK);
         let mut sql = format!(
             "PRAGMA auto_vacuum = {auto_vacuum}; PRAGMA cache_size = {cache_size};
             PRAGMA secure_delete = OFF; CREATE TABLE note (id INTEGER PRIMARY KEY, body UNIQUE);
@@ -64,6 +77,7 @@ fn random_transactions_leave_no_deleted_value() {
             let rows = query_rows(&export_volume(&source).0, query).unwrap();
             assert!(rows == expected_rows, "seed {seed}, step {step}: the rows differ");
             let (file, row_text) = (source.export_file(), format!("{rows:?}"));
+            assert_eq!(file[20] > 0, seed % 2 == 1, "the reserved bytes of seed {seed}");
             let deleted_count = (&find_secrets(&file) - &find_secrets(row_text.as_bytes())).len();
             assert_eq!(deleted_count, 0, "seed {seed}, step {step}");
             let statements = (0..[1, 3, 30][random.random_range(0..3)])
