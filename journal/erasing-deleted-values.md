@@ -32,6 +32,11 @@ The first design added a set of freed pages to the commit command. It was not ne
 no bytes, in messages and in layers. The cost of having no such set is that a commit which frees over 4 MiB is staged, like other large commits.
 So it needs object storage, and its time grows with the number of freed pages.
 
+## Cost
+
+For 3,000 commits of one UPDATE and one INSERT, each with an index, the erasure took a median of 4.1 µs and a 90th percentile of 10 µs.
+They wrote 4.3 pages on average. That is one run at optimization level 1, on a loaded machine.
+
 ## Limits
 
 An overflow page starts with a page number. From 2^25 pages on, its first byte can equal a b-tree page's type, and such an ambiguous page is left as it is.
