@@ -27,10 +27,10 @@ client.create_volume(mode)
 def queue_writes(device, label):
     device.set_offline(True)
     insert = "INSERT INTO note VALUES (?, ?)"
-    device.execute(insert, (f"{label} small", b"x"), mode=mode, wait=False)
-    device.execute(insert, (f"{label} parameter", os.urandom(100_000)), mode=mode, wait=False)
+    device.execute(insert, (f"{label} small", b"x"), mode=mode)
+    device.execute(insert, (f"{label} parameter", os.urandom(100_000)), mode=mode)
     literal = os.urandom(40_000).hex()
-    device.execute(f"INSERT INTO note VALUES ('{label} sql', x'{literal}')", mode=mode, wait=False)
+    device.execute(f"INSERT INTO note VALUES ('{label} sql', x'{literal}')", mode=mode)
 
 with client.open_replica(mode, directory) as device:
     device.sync()
@@ -45,7 +45,7 @@ with client.open_replica(mode, f"{directory}-copy") as copy:
     assert not copy.list_outbox()
 device = client.open_replica(mode, directory)
 queue_writes(device, "unsent")
-device.execute("UPDATE job SET status = 'done'", mode=mode, based_on=token, wait=False)
+device.execute("UPDATE job SET status = 'done'", mode=mode, based_on=token)
 print(token, flush=True)
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -79,12 +79,16 @@ sizes = {"parameter": 100_000, "small": 1, "sql": 40_000}
 expected_rows = [[f"{label} {kind}", sizes[kind]] for label in ("sent", "unsent") for kind in sizes]
 for mode, token in tokens.items():
     output = run_old_program(SYNC, mode, 0)
-    check_result(f"{mode}: the old program", output == "UnsupportedVersion" + 7 * " queued", output)
+    check_result(
+        f"{mode}: the old program", output == "UnsupportedVersionError" + 7 * " queued", output
+    )
     with lazypage.Client().open_replica(mode, deployment.directory / mode) as device:
         device.sync()
         check_result(f"{mode}: the outbox is empty", not device.list_outbox(), device.list_outbox())
         rows = deployment.run_sql(mode, "SELECT label, length(body) FROM note ORDER BY 1")
         check_result(f"{mode}: each insert is applied once", rows == expected_rows, rows)
         _, error = capture_error(lambda: device.execute("DELETE FROM note", based_on=token))
-        check_result(f"{mode}: the old token is stale", isinstance(error, lazypage.Conflict), error)
+        check_result(
+            f"{mode}: the old token is stale", isinstance(error, lazypage.ConflictError), error
+        )
 exit_with_status()
