@@ -72,6 +72,5 @@ pub struct OutcomeRecord {
     pub lsn: Lsn,
     pub outcome: Outcome,
     /// The keys that a commit changed.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub keys: StoredKeyList,
 }

@@ -8,7 +8,6 @@ use crate::{
     TransactionId,
     format::{DecodeError, DecodeErrorKind, FallbackVariant},
     script::Conflict,
-    version2,
 };
 
 /// A result with [`Error`] as its default error.
@@ -111,10 +110,8 @@ pub struct Error {
     pub sqlite_code: Option<i32>,
     /// The write is still in the outbox and may commit later, whatever `kind` says. Repeating it
     /// under another transaction id can apply it twice.
-    #[serde(with = "version2::added_field")]
     pub is_queued: bool,
     /// A page could not be read, so the error says nothing about the script that needed the page.
-    #[serde(with = "version2::added_field")]
     pub is_from_page_source: bool,
     pub reason: Option<ErrorReason>,
 }

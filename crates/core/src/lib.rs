@@ -16,7 +16,6 @@ pub mod table_permissions;
 pub mod transport;
 pub mod upload_priority;
 pub mod version1;
-pub mod version2;
 pub mod wire;
 pub mod zones;
 

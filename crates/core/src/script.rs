@@ -72,7 +72,7 @@ pub struct Statement {
     /// Without it, the statement takes as many as it needs.
     pub rowid_count: Option<u32>,
     /// Set by the resolution of a conflict.
-    #[serde(with = "row_change::added_box")]
+    #[serde(with = "crate::decoded_size::counted_box")]
     pub origin: Option<Box<StatementOrigin>>,
     /// See [`Self::get_derivation`].
     #[serde(with = "crate::decoded_size::counted_box")]
@@ -109,11 +109,9 @@ pub struct Script {
     #[serde(with = "crate::decoded_size::counted_box")]
     pub write_set: Box<WriteSet>,
     /// The view in which the script saw its rows. `None` stands for the default.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub basis: Option<Box<RowBasis>>,
     /// Whether SQLite's own rule has numbered its rows of sequential tables, as in a queued `strict`
     /// write. Its other rowids come from `rowids`. Set by recording.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub has_native_numbers: bool,
     /// Set if the SQLite extension has derived it from pages.
     #[serde(with = "crate::decoded_size::counted_box")]

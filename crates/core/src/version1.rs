@@ -1,7 +1,6 @@
 //! Outcome records and scripts as release 0.1.0 stored them in logs, checkpoints, layers and outboxes.
 //!
-//! Postcard encodes by position, so these definitions must never change. Only the conversions to
-//! the current types do.
+//! The schemas in [`crate::format::legacy`] decode into these types, so their tags must not change.
 
 mod recorded_script;
 

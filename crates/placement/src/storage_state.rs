@@ -35,7 +35,6 @@ pub struct StorageState {
     /// Identifies the cluster's set of `lazypage store` processes. It never changes.
     pub store_set_id: Option<[u8; 16]>,
     /// Whether the objects that existed at the last start of all nodes are still kept.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub deferral: DeleteDeferral,
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use lazypage_consensus::{GroupId, NodeId, rank_leaders};
 use lazypage_core::RecentIds;
-use lazypage_core::version2::added_field;
 use lazypage_core::zones::{MIN_ZONE_COUNT, check_zone_name, check_zones};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +36,7 @@ pub struct NodeAddress {
     /// `host:port` for devices (QUIC on UDP, and HTTPS on TCP).
     pub device_address: String,
     /// The zone of its machine. Set it for every node, or for none.
-    #[serde(default, with = "lazypage_core::version2::added_in_version4")]
+    #[serde(default)]
     pub zone: Option<String>,
 }
 
@@ -130,19 +129,14 @@ pub struct Topology {
     pub cluster_id: Option<[u8; 16]>,
     /// For each initial node, the random id of its bootstrap, once that is known. Empty in a cluster
     /// of an earlier release.
-    #[serde(with = "added_field")]
     pub bootstrap_ids: BTreeMap<NodeId, Option<u64>>,
     /// The ids of the latest refused changes, each with the reason.
-    #[serde(with = "added_field")]
     pub refused_changes: RecentIds<u64, MAX_RECENT_CHANGES, String>,
     /// Identifies the object storage.
-    #[serde(with = "added_field")]
     pub storage: StorageState,
     /// Relates `revoked_devices` to the records in object storage.
-    #[serde(with = "added_field")]
     pub revocations: RevocationState,
     /// Whether the cluster had no id at its upgrade, so that a disk without one may belong to it.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub admits_disks_without_id: bool,
     /// Enables the fields of commands and stored records that were added up to this version.
     pub cluster_version: u32,

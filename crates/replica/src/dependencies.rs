@@ -31,7 +31,6 @@ pub(crate) struct Footprint {
     /// Whether it inserts a row of a sequential table, whose rowid only its commit decides.
     pub has_placeholder: bool,
     /// Whether it and all earlier queued writes had their keys when its requirements were derived.
-    #[serde(with = "lazypage_core::version2::added_field")]
     pub has_final_requirements: bool,
 }
 

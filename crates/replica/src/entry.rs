@@ -5,7 +5,6 @@ use std::sync::Arc;
 use lazypage_core::{
     Digest, Error, ErrorKind, Lsn, SnapshotId, TransactionId, error,
     script::{ConflictKind, ReadToken, Rows, RunEffects, Script, ScriptAccesses, ShownRow},
-    version2,
     wire::WriteRef,
 };
 use serde::{Deserialize, Serialize};
@@ -112,34 +111,24 @@ pub struct OutboxEntry {
     /// The bytes that the servers have staged, as last acknowledged.
     pub(crate) staged_bytes: u64,
     /// What its SQL can read and write.
-    #[serde(with = "version2::added_field")]
     pub accesses: ScriptAccesses,
     /// The result of its outcome, or before that of the local run of a `strict` write. It
     /// answers a repetition.
-    #[serde(with = "version2::added_field")]
     pub rows: Option<Arc<Rows>>,
     /// The inserted rows of its runs on the device that later writes can name.
-    #[serde(with = "version2::added_field")]
     pub(crate) shown_rows: Vec<ShownRow>,
     /// The keys of the queries of its successor token.
-    #[serde(with = "version2::added_field")]
     pub(crate) token_keys: Vec<u64>,
     /// The queries of its token, without their results, until its successor is known.
-    #[serde(with = "version2::added_field")]
     pub(crate) pending_query_keys: Vec<u64>,
     /// Whether its token lacks a successor that was pending at its submission.
-    #[serde(with = "version2::added_field")]
     pub(crate) has_stale_token: bool,
     /// Whether release 0.1.0 has queued it.
-    #[serde(with = "version2::added_field")]
     pub(crate) is_converted: bool,
     /// Whether a run on the device that was to find its keys has failed.
-    #[serde(with = "version2::added_field")]
     pub(crate) has_failed_locally: bool,
     /// Whether an earlier release has shown a run of it, and no run has listed those rows since.
-    #[serde(with = "version2::added_field")]
     pub(crate) lacks_shown_rows: bool,
-    #[serde(with = "version2::added_field")]
     pub(crate) origin: WriteOrigin,
     pub(crate) footprint: Footprint,
     pub(crate) stored_script: Option<StoredScript>,

@@ -18,7 +18,6 @@ use lazypage_core::{
         replica::{LEDGER_CHANGE, LEDGER_CONTENT, VERSION1_LEDGER_CHANGE, VERSION1_LEDGER_CONTENT},
     },
     script::{RowidAllocator, Rows, Script, ShownRow},
-    version2,
     wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
@@ -59,15 +58,11 @@ pub(crate) struct Content {
     pub rowid_slot: RowidSlot,
     pub token_successors: Successors,
     /// The newest snapshot that an outcome or a sync has named.
-    #[serde(with = "version2::added_field")]
     pub latest_seen_snapshot: Option<SnapshotId>,
     /// The LSN of the first snapshot since the replica was created or reset.
-    #[serde(with = "version2::added_field")]
     pub first_lsn: Option<Lsn>,
-    #[serde(with = "version2::added_field")]
     pub recent_outcomes: RecentOutcomes,
     /// The rows that a write has shown and not committed, until the application is told. Oldest first.
-    #[serde(with = "version2::added_field")]
     pub void_rows: Vec<(TransactionId, ShownRow)>,
 }
 

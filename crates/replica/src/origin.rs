@@ -25,10 +25,8 @@ pub(crate) struct WriteOrigin {
     /// entry's own are cancelled before the entry is sent, since another copy may retry under them.
     pub unconfirmed_id: Option<TransactionId>,
     /// The instance id of the copy of the replica that queued it without a creation LSN.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub instance_id: Option<u64>,
     /// The replica's snapshot may include a retry by another copy, so reads cannot show one by this copy.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub is_retried_elsewhere: bool,
 }
 

@@ -46,10 +46,8 @@ pub struct PageWrite {
     /// The `user_version` that the application was written for, if the caller sets it.
     pub user_version: Option<i32>,
     /// The keys that the write changed. They are unknown unless the caller sets them.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub keys: KeyList,
     /// See [`PageCommit::token_bases`].
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub token_bases: Vec<(u32, RowBasis)>,
 }
 

@@ -29,7 +29,6 @@ pub(crate) struct Successor {
     previous_digest: Digest,
     expectation: lazypage_core::script::Expectation,
     /// Identifies the query with `expectation`.
-    #[serde(with = "lazypage_core::version2::added_field")]
     next_digest: Option<Digest>,
 }
 

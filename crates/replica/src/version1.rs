@@ -15,9 +15,9 @@ use std::{
 
 use lazypage_core::{
     Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error,
+    format::legacy::Layout,
     script::{self, RowidSource, TimeZone},
     version1::{Error, RowidGuard, RowidRange, Script, Value},
-    version2::Layout,
     wire::{SnapshotInfo, WriteRef},
 };
 use serde::Deserialize;

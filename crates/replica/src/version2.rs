@@ -1,10 +1,9 @@
-//! Converts the parts of a replica of release 0.2.0 that [`lazypage_core::version2`] cannot read
-//! in place.
+//! Converts the parts of a replica of release 0.2.0 that need more than a new encoding.
 
 use lazypage_core::{
     ErrorKind, Result,
+    format::legacy::Layout,
     script::{RowName, ShownRow},
-    version2::Layout,
 };
 
 use crate::{OutboxEntry, ReplicaState, WriteMode, ledger::Change, script_file::StoredScript};

@@ -56,7 +56,6 @@ pub struct WorkingSet<S = Script> {
     pinned_pages: PageSet,
     /// The pages that the pinned queries may need since their last trace: those that the last two syncs
     /// have declared or received, newest first.
-    #[serde(with = "lazypage_core::version2::added_field")]
     pin_candidates: [PageSet; 2],
     #[serde(skip)]
     is_changed: bool,

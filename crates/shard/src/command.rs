@@ -100,9 +100,7 @@ pub(crate) enum Operation {
         name: String,
         page_size: PageSize,
         import_timeout_ms: Option<u64>,
-        #[serde(with = "lazypage_core::version2::added_field")]
         first_slot: u16,
-        #[serde(with = "lazypage_core::version2::added_field")]
         is_restore: bool,
     },
     /// Destroys a volume, deleted or not.
@@ -226,13 +224,10 @@ pub(crate) struct Write {
     /// Counts only for a commit without `catalog_changes`.
     pub rowid_changes: RowidChanges,
     /// Rejects the write if it is below the volume's minimum.
-    #[serde(with = "lazypage_core::version2::added_field")]
     pub user_version: Option<i32>,
     /// Present for a commit that has a key list.
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub catalog_changes: Option<Vec<CatalogChange>>,
     /// See [`crate::WriteProposal::is_undated`].
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub is_undated: bool,
 }
 

@@ -54,14 +54,11 @@ pub struct Conflict {
     pub reused_rowids: ReusedRowids,
     /// Rowids whose rows at `checked_lsn`, if any, are not those of the write's view. Set by the
     /// server, which omits those beyond a limit.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub replaced_rows: Vec<ReplacedRows>,
     /// The snapshot on which the server refused the write.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub checked_lsn: Option<Lsn>,
     /// The stored schema cookie of that snapshot, if no VACUUM or rebuild since the write's view can
     /// have renumbered a table without a primary key.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub stable_schema_cookie: Option<u32>,
 }
 

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
-use crate::version2::Layout;
+use crate::format::legacy::Layout;
 
 /// A 16-bit hash of a column name. A re-execution compares only the columns that were recorded,
 /// so an added column causes no conflict. A collision can cause a conflict, but never hides one.
@@ -36,10 +36,8 @@ pub struct Expectation {
     /// [`Self::KEPT_CHANGES_FLAG`] if the failure did not undo its changes, as with OR FAIL.
     pub error_code: Option<i32>,
     /// In a partial expectation: all changes, as release 0.1.0 recorded them.
-    #[serde(with = "crate::version2::added_field")]
     pub version1_digests: Option<crate::version1::TableDigests>,
     /// The release whose rules computed `tables`. Those of 0.2.0 cover less.
-    #[serde(with = "crate::version2::added_field")]
     pub layout: Layout,
 }
 
@@ -102,11 +100,9 @@ pub struct ParentExpectation {
 pub struct ResultExpectation {
     pub columns: Vec<ColumnTag>,
     /// The table that each column is read from. Empty if that is the same for all.
-    #[serde(with = "crate::version2::added_field")]
     pub origins: Vec<ColumnTag>,
     /// For each column up to the last one that has the keys of the transaction's new rows in a
     /// sequential table: that table. Such keys are compared by their ordinals.
-    #[serde(with = "crate::version2::added_field")]
     pub sequential_tables: Vec<Option<ColumnTag>>,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,

@@ -42,7 +42,6 @@ pub struct TokenQuery {
     pub settings: Settings,
     pub time_zone: TimeZone,
     /// The rows that the query read. A write conflicts if one of them is replaced.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub basis: Option<Box<RowBasis>>,
 }
 

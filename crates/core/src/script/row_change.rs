@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Counters, Value};
-use crate::{decoded_size::counted_box, version2::added_field};
+use crate::decoded_size::counted_box;
 
 /// A longer text or blob is abbreviated to this length.
 const MAX_ABBREVIATED_BYTES: usize = 1 << 10;
@@ -69,14 +69,10 @@ pub struct RowChange {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub columns: Vec<(String, Value, Value)>,
     /// Its index among all recorded changes of the script.
-    #[serde(with = "added_field")]
     pub ordinal: u32,
-    #[serde(with = "added_field")]
     pub source: ChangeSource,
-    #[serde(with = "added_field")]
     pub assigned_rowid: Option<AssignedRowid>,
     /// How many new values of a primary change are the abbreviation of a large parameter.
-    #[serde(with = "added_field")]
     pub abbreviated_parameter_count: u16,
 }
 
@@ -111,7 +107,6 @@ pub struct ChangeDetails {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub unproven_rows: Vec<u64>,
     /// Of the rows that it updates, deletes or references by their rowids.
-    #[serde(with = "crate::version2::added_in_version4")]
     pub relied_keys: super::write_set::ReliedKeys,
 }
 
@@ -137,29 +132,6 @@ impl DerefMut for BoxedChangeDetails {
 impl From<ChangeDetails> for BoxedChangeDetails {
     fn from(details: ChangeDetails) -> Self {
         Self(Some(Box::new(details)))
-    }
-}
-
-/// Encodes a box that release 0.2.0 lacked, and counts its memory.
-pub(super) mod added_box {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    #[derive(Default, Serialize, Deserialize)]
-    struct Counted(#[serde(with = "counted_box")] Option<Box<StatementOrigin>>);
-
-    pub fn serialize<S: Serializer>(
-        value: &Option<Box<StatementOrigin>>,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        added_field::serialize(&Counted(value.clone()), serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Option<Box<StatementOrigin>>, D::Error> {
-        added_field::deserialize(deserializer).map(|Counted(value)| value)
     }
 }
 

@@ -65,13 +65,10 @@ struct TableChanges {
     inserted: Option<Bounds>,
     deleted: Option<Bounds>,
     /// The inserted rowids of the write's reservation, which have one slot.
-    #[serde(with = "crate::version2::added_field")]
     reserved: Option<Bounds>,
     /// Consecutive rowids that SQLite's own rule assigned, and that therefore had no row before.
-    #[serde(with = "crate::version2::added_field")]
     assigned: Option<Bounds>,
     /// Whether a table of this name was created, dropped or renamed, or one was renamed to it.
-    #[serde(with = "crate::version2::added_field")]
     is_replaced: bool,
 }
 
@@ -82,7 +79,6 @@ pub struct RowidChanges {
     #[serde(with = "crate::decoded_size::counted_list")]
     tables: Vec<TableChanges>,
     /// Whether it dropped or renamed a table, whose rows may now be in a table of another name.
-    #[serde(with = "crate::version2::added_field")]
     removes_table: bool,
 }
 
@@ -93,7 +89,6 @@ struct TableHistory {
     reuses: Vec<(Lsn, Bounds)>,
     /// Likewise for the latest assignments, without the rowids that a later insert has found free.
     /// The first entry has LSN 0, which follows no base, and the bounds of all assignments ever.
-    #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(Lsn, Bounds)>,
 }
 
@@ -159,16 +154,12 @@ pub struct RowidHistory {
     tables: BTreeMap<TableHash, TableHistory>,
     /// The highest reserved rowid that each slot has committed. A higher one is new, but a restored
     /// or cloned replica can reserve a lower one again.
-    #[serde(with = "crate::version2::added_field")]
     highest_rowids: BTreeMap<u16, i64>,
     /// Whether `highest_rowids` covers every commit of the volume.
-    #[serde(with = "crate::version2::added_field")]
     has_all_slots: bool,
     /// The last commit that is unknown, if that is not `floor_lsn`.
-    #[serde(with = "crate::version2::added_field")]
     unknown_lsn: Option<Lsn>,
     /// The tables that were replaced since then, each with the LSN of that commit.
-    #[serde(with = "crate::version2::added_field")]
     replacement_lsns: BTreeMap<TableHash, Lsn>,
 }
 
@@ -280,16 +271,12 @@ pub struct ReusedRowids {
     #[serde(with = "crate::decoded_size::counted_list")]
     reuses: Vec<(TableHash, Bounds)>,
     /// The last commit that it covers. Release 0.2.0 did not state it, and neither does a device.
-    #[serde(with = "crate::version2::added_field")]
     pub head_lsn: Option<Lsn>,
     /// In a conflict: the stored schema cookie of the snapshot on which the write was refused.
-    #[serde(with = "crate::version2::added_field")]
     pub schema_cookie: Option<u32>,
     /// Some of the reuses that are certain, each with the LSN of its commit.
-    #[serde(with = "crate::version2::added_field")]
     assignments: Vec<(Lsn, (TableHash, Bounds))>,
     /// The replaced tables, if only removed tables make the history incomplete. A conflict omits them.
-    #[serde(with = "crate::version2::added_field")]
     replaced_tables: Option<Vec<TableHash>>,
 }
 

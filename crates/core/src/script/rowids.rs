@@ -93,7 +93,6 @@ pub struct RowidReservation {
     /// conflicts if one of them has become sequential.
     pub final_tables: Vec<ColumnTag>,
     /// Set by recording. It applies to the statements without expectations.
-    #[serde(with = "crate::version2::added_field")]
     pub shown_inserts: Option<Box<super::ShownInserts>>,
     /// Likewise.
     pub origins: Option<Box<super::RowidOrigins>>,

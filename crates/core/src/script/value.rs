@@ -72,7 +72,6 @@ pub struct Rows {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub sequential_rowids: Vec<(String, Range<i64>)>,
     /// In the result of a whole script that was not run as plain SQL: its changes, if they are known.
-    #[serde(with = "crate::version2::added_field")]
     pub effects: Option<Box<super::RunEffects>>,
     /// The declared type of each column. Empty if a server ran the statement as part of a write.
     #[serde(skip)]

@@ -37,7 +37,6 @@ pub struct WriteSet {
     pub has_all_row_changes: bool,
     /// Whether a row of a sequential table has received a placeholder, also through a trigger.
     pub has_placeholder: bool,
-    #[serde(with = "crate::version2::added_field")]
     pub details: BoxedChangeDetails,
 }
 

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use lazypage_core::{
     Result,
+    format::legacy::Layout,
     script::{RowChangeKind, Statement, TableExpectation, Value},
-    version2::Layout,
 };
 
 use super::{

@@ -1,10 +1,10 @@
 //! Runs one statement of a transaction, then records or verifies what it did.
 
+use lazypage_core::format::legacy::Layout;
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{
     ConflictKind, Expectation, Parents, RowBasis, Rows, Setting, Statement, TokenQuery, Value,
 };
-use lazypage_core::version2::Layout;
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 

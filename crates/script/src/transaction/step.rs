@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 
+use lazypage_core::format::legacy::Layout;
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
     Conflict, ConflictKind, Expectation, Parents, Statement, TableExpectation, Value,
     is_placeholder,
 };
-use lazypage_core::version2::Layout;
 use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;

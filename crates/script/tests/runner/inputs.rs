@@ -1,7 +1,7 @@
 //! Inputs of a `checked` write that its changed rows do not show.
 
+use lazypage_core::format::legacy::Layout;
 use lazypage_core::script::{ConflictKind, Statement};
-use lazypage_core::version2::Layout;
 use lazypage_script::RunMode;
 
 use crate::support::{Volume, create_script, expect_conflict};

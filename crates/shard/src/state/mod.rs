@@ -74,16 +74,13 @@ pub(crate) struct ShardHeader {
     /// The report of the last rebuild, for a repeated request.
     pub rebuild_report: Option<Arc<RebuildReport>>,
     /// Objects up to this name may hold bytes of a purged volume, wherever no volume refers to them.
-    #[serde(with = "lazypage_core::version2::added_field")]
     pub purge_watermark: Option<ObjectId>,
     tombstones: Tombstones,
     released_leases: released::ReleasedLeases,
     admin_results: AdminResults,
     /// The volumes that an unfinished rebuild has adopted, also those that no longer exist.
-    #[serde(with = "lazypage_core::version2::added_field")]
     adopted_ids: BTreeSet<VolumeId>,
     /// The digests of the names of deleted volumes that had a commit. An import to one is a restore.
-    #[serde(with = "lazypage_core::version2::added_field")]
     deleted_names: DeletedNames,
 }
 

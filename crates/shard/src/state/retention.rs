@@ -88,7 +88,6 @@ pub(crate) struct Retention {
     last_hourly_ms: u64,
     /// Counts the changes that may have made stored data collectable.
     release_count: u64,
-    #[serde(with = "lazypage_core::version2::added_field")]
     shortest_record_period: Option<RecordPeriod>,
 }
 

@@ -1,7 +1,7 @@
 //! Commands and checkpoints as release 0.1.0 stored them, and their conversion.
 //!
-//! Postcard encodes by position, so these definitions must never change. A type that they share
-//! with the current format gets a copy here before it changes.
+//! The schemas in [`lazypage_core::format::legacy`] decode into these types, so their tags must not
+//! change.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -67,12 +67,9 @@ pub(crate) struct Volume {
     /// Covers the commits that have no key list.
     pub rowid_history: RowidHistory,
     /// The Unix time of its import, if the file may contain writes of an earlier volume of this name.
-    #[serde(with = "lazypage_core::version2::added_field")]
     pub restored_at_ms: Option<u64>,
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub key_catalog: KeyCatalog,
     /// See [`VolumeInfo::first_undated_lsn`].
-    #[serde(with = "lazypage_core::version2::added_in_version4")]
     pub first_undated_lsn: Option<Lsn>,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
