@@ -242,7 +242,9 @@ fn lists_decode_within_the_script_limit_and_are_refused_above_the_message_limit(
             vec![Script { statements: vec![statement], ..Script::default() }]
         },
     ];
-    for build_scripts in builders {
+    // The lengths that must fit. A request with more scripts is refused in any case.
+    let min_lengths = [lazypage_core::limits::MAX_SCRIPTS_PER_REQUEST, 200_000, 200_000];
+    for (build_scripts, min_length) in builders.into_iter().zip(min_lengths) {
         let build_operation = |length| {
             let prefetch = Prefetch { scripts: build_scripts(length), ..Prefetch::default() };
             Operation::Fetch { lsn: None, prefetch }
@@ -255,7 +257,7 @@ fn lists_decode_within_the_script_limit_and_are_refused_above_the_message_limit(
             let encoded = encode_envelope(&Envelope { token: String::new(), request }).unwrap();
             decode_envelope(&encoded).map(drop).map_err(|error| error.kind)
         };
-        assert!(MAX_SCRIPT_BYTES / element_bytes > 200_000, "{element_bytes}");
+        assert!(MAX_SCRIPT_BYTES / element_bytes > min_length, "{element_bytes}");
         assert_eq!(decode_scripts(MAX_SCRIPT_BYTES), Ok(()));
         assert_eq!(decode_scripts(MAX_MESSAGE_BYTES + 1000), Err(ErrorKind::LimitExceeded));
     }

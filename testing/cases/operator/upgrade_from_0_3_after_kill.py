@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import lazypage
 from support import capture_error, check_result, exit_with_status
@@ -57,7 +58,7 @@ with lazypage.Client().open_replica(*sys.argv[1:3]) as device:
     try:
         device.sync()
     except lazypage.Error as error:
-        print(type(error).__name__, *(entry.state for entry in device.list_outbox()))
+        print(error.kind, *(entry.state for entry in device.list_outbox()))
 """
 release_directory = get_release_directory().with_name("release-0.3.0")
 deployment = Deployment(executable=release_directory / "lazypage")
@@ -79,16 +80,18 @@ sizes = {"parameter": 100_000, "small": 1, "sql": 40_000}
 expected_rows = [[f"{label} {kind}", sizes[kind]] for label in ("sent", "unsent") for kind in sizes]
 for mode, token in tokens.items():
     output = run_old_program(SYNC, mode, 0)
-    check_result(
-        f"{mode}: the old program", output == "UnsupportedVersionError" + 7 * " queued", output
-    )
+    check_result(f"{mode}: the old program", output == "UnsupportedVersion" + 7 * " queued", output)
     with lazypage.Client().open_replica(mode, deployment.directory / mode) as device:
         device.sync()
         check_result(f"{mode}: the outbox is empty", not device.list_outbox(), device.list_outbox())
         rows = deployment.run_sql(mode, "SELECT label, length(body) FROM note ORDER BY 1")
         check_result(f"{mode}: each insert is applied once", rows == expected_rows, rows)
-        _, error = capture_error(lambda: device.execute("DELETE FROM note", based_on=token))
+        statement = {"sql": "UPDATE job SET status = 'billed'", "based_on": token}
+        _, error = capture_error(partial(device.execute, **statement))
+        check_result(f"{mode}: the old token follows the device's own write", not error, error)
+        device.execute("UPDATE job SET status = 'closed'")
+        _, error = capture_error(partial(device.execute, **statement))
         check_result(
-            f"{mode}: the old token is stale", isinstance(error, lazypage.ConflictError), error
+            f"{mode}: it detects another", isinstance(error, lazypage.ConflictError), error
         )
 exit_with_status()
