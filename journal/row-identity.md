@@ -80,3 +80,6 @@ Each case fails on 0.3.0.
 ## Tests
 
 `runner/generated_row_identity` numbers each inserted row in a model. `script/tests/runner/keys.rs` compares generated lists with the difference of two snapshots.
+
+The first model failed in 41 of 80 histories on 0.3.0, and in 5 with key lists. All 5 were false conflicts, and the model now allows both causes:
+values decide after a rename through the extension, and a restore to a snapshot after the view does not undo a replacement.
