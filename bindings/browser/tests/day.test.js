@@ -35,7 +35,7 @@ test("a technician's offline day has exactly one conflict", async (context) => {
   await tablet.call("sync");
   const conflicts = await tablet.call("listConflicts");
   const { table, key, ...column } = day.conflict;
-  const flags = { isDeletedByMe: false, isDeletedByThem: false, isInsertedByThem: false };
+  const flags = { isDeletedByMe: false, isDeletedByThem: false, isInsertedByThem: false, isReplaced: false };
   const expectedRow = { table, key, cause: "assigned", ...flags, columns: [column] };
   assert.deepEqual(conflicts.map((conflict) => conflict.rows), [[expectedRow]]);
   await tablet.call("resolveConflict", conflicts[0].token, "mine");

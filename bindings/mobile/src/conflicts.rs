@@ -32,9 +32,10 @@ pub struct RowConflict {
     pub is_deleted_by_me: bool,
     pub is_deleted_by_them: bool,
     pub is_inserted_by_them: bool,
-    /// Whether the row was deleted, and another has its key. `KeepMine` applies the write to that row.
-    pub is_replaced: bool,
     pub columns: Vec<ColumnConflict>,
+    /// Whether the row was deleted, and another has its key. `KeepMine` applies the write to that row.
+    #[uniffi(default = false)]
+    pub is_replaced: bool,
 }
 
 /// How a row takes part in a conflict.

@@ -37,7 +37,9 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
             let ColumnConflict { name, base, mine, theirs } = column;
             println!("{name}: was {base}, mine is {mine}, theirs is {theirs}");
         }
-        replica.resolve_conflict(&conflict.token, &Resolution::KeepMine)?;
+        let is_replaced = conflict.rows.iter().any(|row| row.is_replaced);
+        let resolution = if is_replaced { Resolution::KeepTheirs } else { Resolution::KeepMine };
+        replica.resolve_conflict(&conflict.token, &resolution)?;
     }
 
     for write in replica.sync()?.refused {

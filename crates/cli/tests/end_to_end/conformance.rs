@@ -163,7 +163,7 @@ fn a_day_of_offline_edits_has_one_conflict() -> anyhow::Result<()> {
     let mut column = day["conflict"].as_object().unwrap().clone();
     let expected_rows = json!([{
         "table": column.remove("table"), "key": column.remove("key"), "columns": [column],
-        "cause": "assigned", "is_inserted_by_them": false,
+        "cause": "assigned", "is_inserted_by_them": false, "is_replaced": false,
         "is_deleted_by_me": false, "is_deleted_by_them": false,
     }]);
     assert_eq!(json::convert_write_conflict(conflict)["rows"], expected_rows);
