@@ -221,7 +221,7 @@ impl Engine {
         self.lock().record_read();
         #[cfg(feature = "sql")]
         let view = {
-            let mut view = self.open_complete_view()?;
+            let mut view = self.hide_duplicate_keys(self.open_complete_view()?)?;
             view.has_unknown_page = view.progress.is_partial;
             let is_too_large = view.get_page_count() >= unknown_page::MAX_PAGE_COUNT;
             let is_unusable = view.progress.is_unreadable || view.has_unknown_page && is_too_large;

@@ -58,7 +58,9 @@ impl NamedValues {
             RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
             RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
             RowName::UnlistedRandomKeys => true,
-            RowName::UnlistedCopies(column) => later.accesses.may_read_column(row.table, column),
+            RowName::UnlistedCopies(column) | RowName::RandomKeyPart(column) => {
+                later.accesses.may_read_column(row.table, column)
+            }
             RowName::CreatedRowids(first, last) => {
                 self.has_rowid_token
                     && self.integers.range(first..).next().is_some_and(|it| *it <= last)
@@ -86,7 +88,15 @@ impl NamedValues {
             // The row of a trigger often has the same rowid as the row that fired it.
             let is_ambiguous =
                 || earlier.shown_rows.iter().any(|it| it.is_direct && it.name == row.name);
+            let is_part = |row: &ShownRow| matches!(row.name, RowName::RandomKeyPart(_));
+            let is_whole_key = |other: &ShownRow| {
+                other.table == row.table
+                    && has_random_key(other)
+                    && !is_part(other)
+                    && self.contains_name(other, later)
+            };
             self.contains_name(row, later)
+                && !(is_part(row) && earlier.shown_rows.iter().any(is_whole_key))
                 && (row.is_direct || later.accesses.may_access_table(row.table) || !is_ambiguous())
         })
     }
@@ -119,6 +129,7 @@ fn has_random_key(row: &ShownRow) -> bool {
             | RowName::RandomFragment(_)
             | RowName::ShortRandomKey(..)
             | RowName::CopiedFragment(..)
+            | RowName::RandomKeyPart(_)
     )
 }
 

@@ -246,6 +246,47 @@ static int lazypage_abandon_key_check(Vdbe *p, const Op *pOp){
   return pOp->p2;
 }
 
+/* Continues the scan of the OP_Rewind or OP_Next `pOp` after a missing page. Returns the next address,
+** or -1. */
+static int lazypage_skip_missing_pages(Vdbe *p, const Op *pOp){
+  VdbeCursor *pC = p->apCsr[pOp->p1];
+  BtCursor *pCur = pC->uc.pCursor;
+  int rc = SQLITE_IOERR_READ;
+  while( rc==SQLITE_IOERR_READ && lazypage_control_file(pCur->pBt, LAZYPAGE_FCNTL_HAS_MISS, 0)==SQLITE_OK ){
+    lazypage_accept_miss(pCur->pBt, LAZYPAGE_OMITTED_NOTHING);
+    rc = SQLITE_DONE;
+    if( pCur->iPage<0 ) break;
+    pCur->ix = pCur->aiIdx[pCur->iPage];
+    while( pCur->ix>=pCur->pPage->nCell && pCur->iPage>0 ) moveToParent(pCur);
+    if( pCur->ix>=pCur->pPage->nCell ) break;
+    pCur->eState = CURSOR_VALID;
+    rc = SQLITE_OK;
+    /* The divider that follows the missing child is an entry, except in a table with rowids. */
+    if( pCur->pPage->intKey ){
+      pCur->ix++;
+      rc = moveToChild(pCur, get4byte(lazypage_find_child(pCur->pPage, pCur->ix)));
+      if( rc==SQLITE_OK ) rc = moveToLeftmost(pCur);
+    }
+  }
+  if( rc!=SQLITE_OK && rc!=SQLITE_DONE ) return -1;
+  pC->nullRow = rc==SQLITE_DONE;
+  pC->deferredMoveto = 0;
+  pC->cacheStatus = CACHE_STALE;
+  return pC->nullRow==(pOp->opcode==OP_Rewind) ? pOp->p2 : (int)(pOp - p->aOp)+1;
+}
+
+/* Sets whether a scan visits only the resident rows. */
+void lazypage_sqlite3_skip_missing_pages(sqlite3 *db, int isEnabled){
+  db->lazypageSkipsMissingPages = (u8)isEnabled;
+}
+
+/* Returns whether the b-tree `iRoot` may have assumptions. A read transaction must be open. */
+int lazypage_sqlite3_has_assumptions(sqlite3 *db, Pgno iRoot){
+  u64 value, key = lazypage_locate_assumption(LAZYPAGE_KEY_GUARD, iRoot, 0);
+  int isFound;
+  return lazypage_find_assumption(db->aDb[0].pBt, key, &isFound, &value)!=SQLITE_OK || isFound;
+}
+
 /* One loop of a WHERE clause. `walker` is first, so that its callback can reach the other fields. */
 typedef struct LazypageLoop {
   Walker walker;

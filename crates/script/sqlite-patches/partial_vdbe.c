@@ -255,6 +255,10 @@ static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
       address = lazypage_complete_lookup(p, pOp, *pRc);
       break;
     }
+    case OP_Rewind: case OP_Next: {
+      if( p->db->lazypageSkipsMissingPages ) address = lazypage_skip_missing_pages(p, pOp);
+      break;
+    }
     case OP_Column: case OP_IdxRowid: address = lazypage_abandon_key_check(p, pOp);
   }
   /* A cursor on a forgotten b-tree fails without a read, and a failed recovery clears the miss. */

@@ -82,6 +82,8 @@ struct UnclassifiedValue {
     original_name: RowName,
     /// Its member of [`UnclassifiedValues::positions`], with its name for a write that reads its column.
     position: Option<(u64, RowName)>,
+    /// Absent for a rowid or a foreign key.
+    column: Option<ShortHash>,
 }
 
 /// The values of a run that only runs with other random numbers can show to be random.
@@ -106,7 +108,7 @@ impl UnclassifiedValues {
     pub fn select_random_values(self, script: &Script, other_runs: &[Self]) -> Vec<ShownRow> {
         let stated_keys = script.list_stated_keys();
         let is_stated = |name| matches!(name, RowName::RandomKey(key) if stated_keys.binary_search(&key).is_ok());
-        let select_row = |UnclassifiedValue { row, original_name, position }| {
+        let select_row = |&UnclassifiedValue { row, original_name, position, .. }: &_| {
             if other_runs.iter().any(|run| !run.names.contains(&original_name))
                 && !is_stated(row.name)
             {
@@ -117,7 +119,14 @@ impl UnclassifiedValues {
             let has_moved = other_runs.iter().any(|run| !run.positions.contains(&hash));
             has_moved.then_some(ShownRow { name, ..row })
         };
-        self.values.into_iter().filter_map(select_row).collect()
+        let mut rows = Vec::new();
+        for value in &self.values {
+            let Some(row) = select_row(value) else { continue };
+            let part_name = value.column.map(RowName::RandomKeyPart);
+            rows.push(row);
+            rows.extend(part_name.map(|name| ShownRow { name, ..row }));
+        }
+        rows
     }
 }
 
@@ -353,6 +362,10 @@ impl RandomKeyTracker {
                     row: shown,
                     original_name,
                     position: column_name.map(|name| (hash_position(&hash_index), name)),
+                    column: match column_name {
+                        Some(RowName::ShortRandomKey(_, column)) => Some(column),
+                        _ => None,
+                    },
                 }),
                 None => self.shown_rows.push(shown),
             }
@@ -379,6 +392,7 @@ impl RandomKeyTracker {
                     row: shown,
                     original_name: name,
                     position: None,
+                    column: None,
                 }),
             }
         }

@@ -2,7 +2,8 @@
 Input: a device has read the table `part`, but not its unique index or the table `job`. Offline, it
 inserts a part with a taken serial, or with a job that does not exist, and reads `part`.
 Expected: (B9, L1) the insert or the read fails, as with all pages resident. No read shows two rows
-with one serial. L5 defers the check of the job to the server, so the orphan is only printed.
+with one serial. L5 defers the check of the job to the server, so the orphan shows, its write is
+counted in `assumed_write_count`, and the server refuses it.
 bb9feb3: the read shows two rows with one serial, or the orphan. The server later refuses the write.
 """
 
@@ -25,9 +26,13 @@ for prefix, open_replica in (
         device.set_offline(True)
         capture_error(device.execute, f"INSERT INTO part(serial, job_id) VALUES ({values})")
         result, error = capture_error(device.query, QUERY)
-        actual = f"{error or result.rows}, refusals: {upload_outbox(device)}"
+        refusals = upload_outbox(device)
+        actual = f"{error or result.rows}, {refusals=}"
         if prefix or name == "taken serial":
             check_result(prefix + name, error or result.rows == [("A", 1)], actual)
         else:
-            print(f"limit: {name}: {actual}")
+            counts = (len(result.rows), result.assumed_write_count, len(refusals))
+            check_result(name, counts == (2, 1, 1), actual)
+        result = device.query(QUERY)
+        assert (result.rows, result.assumed_write_count) == ([("A", 1)], 0)
 exit_with_status()

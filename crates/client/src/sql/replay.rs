@@ -479,7 +479,7 @@ impl Session {
     }
 
     /// Makes the tables that `script` can write unreadable, or all of them.
-    fn forget_writes_of(&mut self, script: Option<&Script>) -> Result<()> {
+    pub(super) fn forget_writes_of(&mut self, script: Option<&Script>) -> Result<()> {
         self.get_reader().view.progress.is_partial = true;
         self.allow_partial_writes();
         match script.map(|script| self.get_connection().forget_written_tables(script)) {

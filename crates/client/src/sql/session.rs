@@ -72,6 +72,8 @@ pub(crate) struct ConnectionPool {
     idle: Mutex<Vec<Connection<Source>>>,
     /// Opened on first use. The flag says that its stored view must not be loaded.
     view_file: Mutex<(Option<Arc<ViewFile>>, bool)>,
+    /// The view's version and the count of fetched pages when a search last found no duplicate key.
+    pub(super) view_without_duplicates: Mutex<Option<(u128, u64)>>,
 }
 
 impl ConnectionPool {

@@ -92,6 +92,9 @@ pub enum RowName {
     /// Like `AssignedRowids`, for the rows of CREATE TABLE AS, which are numbered from 1. Only a write that
     /// accesses their table and has `rowid` or an alias of it in its SQL names them.
     CreatedRowids(i64, i64),
+    /// Any part or function of a computed random value in this column. A write that reads the column
+    /// names the row, unless it contains a whole random value that the same run has shown in that table.
+    RandomKeyPart(ShortHash),
 }
 
 /// A row that a run on the device has shown, or all rows of a table past the hashed ones.

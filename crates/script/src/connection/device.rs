@@ -1,6 +1,7 @@
 //! The calls of a [`Connection`] that serve a device's local database.
 
 mod accesses;
+mod duplicates;
 mod pins;
 
 use std::ffi::c_int;

@@ -1,0 +1,90 @@
+//! Checks the assumed keys of partial writes ahead of time, for a SQLite that lacks the patches.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+
+use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::{Script, Value};
+use lazypage_core::{ErrorKind, Result};
+use lazypage_vfs::PageSource;
+use libsqlite3_sys::sqlite3;
+
+use crate::schema::quote_identifier;
+use crate::sqlite::Handle;
+use crate::{Connection, RunOptions};
+
+// Defined in `sqlite-patches/partial_keys.c`.
+unsafe extern "C" {
+    fn lazypage_sqlite3_skip_missing_pages(db: *mut sqlite3, is_enabled: c_int);
+    fn lazypage_sqlite3_has_assumptions(db: *mut sqlite3, root_page: u32) -> c_int;
+}
+
+/// Returns whether a scan of the resident pages of `table` or of its indexes fails a key check.
+fn has_resident_duplicate(handle: &Handle, table: &str) -> Result<bool> {
+    let table = quote_identifier(table);
+    let mut clauses = vec!["NOT INDEXED".to_owned()];
+    for row in handle.query_rows(&format!("PRAGMA main.index_list({table})"))? {
+        if let [_, Value::Text(index), ..] = &row[..] {
+            let condition = find_index_condition(handle, index)?;
+            clauses.push(format!("INDEXED BY {} {condition}", quote_identifier(index)));
+        }
+    }
+    for clause in clauses {
+        match handle.query_rows(&format!("SELECT sum(1) FROM main.{table} {clause}")) {
+            Err(error) if error.kind == ErrorKind::NotResident => return Ok(true),
+            // No replayed write has changed an index that needs a definition of the application.
+            Err(error) if error.kind != ErrorKind::SqlError => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the WHERE clause of `index`, or an empty string.
+fn find_index_condition(handle: &Handle, index: &str) -> Result<String> {
+    let name = index.replace('\'', "''");
+    let rows = handle.query_rows(&format!(
+        "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND name = '{name}'"
+    ))?;
+    let Some(Value::Text(sql)) = rows.iter().flatten().next() else { return Ok(String::new()) };
+    let keyword = tokenize(sql).find(|token| token.is_keyword("WHERE"));
+    let offset =
+        keyword.map_or(sql.len(), |token| token.text.as_ptr().addr() - sql.as_ptr().addr());
+    Ok(sql[offset..].to_owned())
+}
+
+fn list_duplicated_tables(handle: &Handle) -> Result<Vec<String>> {
+    let mut candidates = BTreeSet::new();
+    for row in handle.query_rows("SELECT tbl_name, rootpage FROM main.sqlite_schema")? {
+        // SAFETY: the connection is open, and the query has begun its read transaction.
+        if let [Value::Text(table), Value::Integer(root_page)] = &row[..]
+            && unsafe { lazypage_sqlite3_has_assumptions(handle.raw, *root_page as u32) } != 0
+        {
+            candidates.insert(table.clone());
+        }
+    }
+    let mut tables = Vec::new();
+    for table in candidates {
+        tables.extend(has_resident_duplicate(handle, &table)?.then(|| quote_identifier(&table)));
+    }
+    Ok(tables)
+}
+
+impl<S: PageSource + 'static> Connection<S> {
+    /// Returns the quoted name of each table in which a resident row has a key that a partial write
+    /// has assumed to be unused. The source must fetch no page.
+    pub fn list_duplicated_tables(&mut self) -> Result<Vec<String>> {
+        self.begin_transaction(&Script::default(), &RunOptions::default())?;
+        let tables = self.run_in_environment(|connection| {
+            let handle = &connection.session.handle;
+            // SAFETY: the connection is open.
+            unsafe { lazypage_sqlite3_skip_missing_pages(handle.raw, 1) };
+            let tables = list_duplicated_tables(handle);
+            // SAFETY: the connection is open.
+            unsafe { lazypage_sqlite3_skip_missing_pages(handle.raw, 0) };
+            tables
+        });
+        self.rollback_transaction();
+        tables
+    }
+}
