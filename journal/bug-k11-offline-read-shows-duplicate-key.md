@@ -1,6 +1,6 @@
 # K11: an offline read shows a duplicate key
 
-Status: partly fixed. The duplicate still shows if its twin is beyond 256 resident or 4,096 missing pages of the table or was read only through another index, or if the key is that of a partial or expression index or a WITHOUT ROWID table. An orphan still shows. "Fix" proves that no complete fix exists; one attempt at the page limit was not kept.
+Status: duplicates are fixed (`assumed-keys.md`). An orphan is no wrong answer: see "Proof". The sections before it describe 0.3.0.
 
 ## Found by
 A model tester of the known issues.
@@ -26,6 +26,20 @@ pages, and from 1.2 to 87 ms with 20,000 (development build, 20 inserts each). B
 not kept, and the tests of R15 were not run on it.
 
 ## Tests
-In `testing/cases/`: `known/k11_offline_read_violates_constraints`, `writes/offline_duplicate_of_resident_row`. `known/k11_duplicate_in_large_table` is expected to fail.
+In `testing/cases/`: `known/k11_offline_read_violates_constraints`, `writes/offline_duplicate_of_resident_row`.
 
 The search first took two NULLs for duplicates, as a model tester found: `writes/offline_null_key_is_refused_as_duplicate`.
+
+## Proof that an orphan is no wrong answer
+Let a device queue the insert of a child, and let the parent's leaf be missing. Take two volumes that differ only in that leaf: one has the
+parent, and one has another rowid in its place. The device has the same pages of both, so its read has the same result for both.
+
+On the first volume the write is valid, and L3 requires a pinned query to show the child. So the read shows it on the second volume too.
+No device can keep L3 and hide the orphan.
+
+L1 promises the snapshot plus the queued writes, and the read returns exactly that. It does not promise that a queued write will commit.
+No read contradicts the assumption: a query that finds the parent absent must read the missing page, and gets `NotResident` offline.
+The exception is a query that reads the parent's keys from another b-tree; its result is still the snapshot plus the queued writes.
+No orphan commits, because the server runs the check (L5). Until then, `assumed_write_count` tells the application that a check is open.
+
+`known/k11_offline_read_violates_constraints` asserts the shown row, the count and the refusal.

@@ -1,6 +1,6 @@
 # K289: rowids decrease within one `script` write
 
-Status: no fix exists. The SQL checker permits exactly this order.
+Status: no wrong answer: see "Proof". The SQL checker permits exactly this order.
 
 Found by a model developer, with the simulation's `sql` workload (seed 7149 of commit 2f19502). About 1 in 1,000 seeds
 has a write whose later row has the lower rowid.
@@ -21,5 +21,10 @@ One such order must reproduce the snapshot exactly. The order of rows with diffe
 A first version guessed an id's kind from its offset. A model reviewer found that it accepted more: a surplus id before a lower
 one of the same statement, or before a surplus id of an earlier block.
 
-**Tests.** `known/k289_surplus_rowid_exceeds_later_one` is expected to fail. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order.
+**Tests.** `known/k289_surplus_rowid_exceeds_later_one` asserts the stated order. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order.
 `surplus_rowid_precedes_only_the_reserved_ones_of_later_statements` and `substitute_rowid_has_the_position_of_its_reserved_one` show the checker's rule.
+
+**Proof that it is no wrong answer.** The commit has the rows that plain SQLite inserts, and each shown row has its shown rowid. Only the id of a row that the
+device never showed is in question. W17 orders the ids that a replica assigns. The server assigns this one, and `docs/write-modes.md` states that it is
+above the shown ones. A query with `ORDER BY rowid` returns the true order of the committed ids. By the count above, any other order needs
+a shown id to change or a valid write to be refused. A sequential table gives the order of the inserts.

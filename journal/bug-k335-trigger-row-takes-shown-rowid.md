@@ -1,6 +1,6 @@
 # K335: a trigger's row takes a shown rowid
 
-Status: partly fixed. No later write reaches the other row. A row of the VALUES clause still commits with another rowid than it was shown with, if the server skips an earlier row, or if the device showed a trigger's row in that table too. No attempt was made at that part.
+Status: fixed (`rowid-origins.md`). The sections below describe 0.3.0, whose queued writes keep that rule.
 
 ## Found by
 A model tester of the operator's tools.
@@ -29,4 +29,4 @@ edited so that a trigger's row gets other values, a write that names that row is
 
 ## Tests
 `writes/trigger_row_takes_shown_rowid`, of whose 8 checks 6 failed before, and `shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin`.
-`writes/trigger_displaces_shown_rowid` covers the surplus id, and `known/k335_trigger_displaces_shown_rowid` shows what remains.
+`writes/trigger_displaces_shown_rowid` covers the surplus id, and `known/k335_trigger_displaces_shown_rowid` the rest.

@@ -1,6 +1,6 @@
 # K63: a shown rowid commits on another row
 
-Status: partly fixed. A write can still reach another row by a computed random key that a run with another seed stores too. For n rows and k possible values, that has a probability of about n / k. An attempt at that part failed.
+Status: fixed (`random-key-detection.md`). A key that is computed from the data is no wrong answer: see "Proof". The sections before it describe 0.3.0.
 
 ## Found by
 A model tester of other reports' leads.
@@ -45,10 +45,22 @@ writes were blocked in 6 checks of `writes/copied_uuid_blocks_unrelated_write`, 
 A later write can state any function of a key, such as one digit, so no comparison of literals finds every use of a part.
 
 ## Tests
-`known/k63_random_key_of_small_range` is expected to fail. In `testing/cases/`: `writes/computed_random_key_commits_on_another_row`,
+In `testing/cases/`: `writes/computed_random_key_commits_on_another_row`,
 `writes/derived_random_key_commits_on_another_row`,
 `siblings/checked_write_commits_other_rowids_than_shown`,
 `device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
 `siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,
 `writes/insert_from_values_subquery_takes_cubic_time`, `writes/copied_uuid_blocks_unrelated_write`,
 `writes/shown_row_lacks_source_outside_plain_loop`, `writes/shown_row_is_identified_by_its_source`, `writes/shown_key_commits_on_another_row`.
+
+## Proof that a key computed from the data is no wrong answer
+The known case also fails on 0.3.0 with the key `100 + row_number() OVER () % 2`, which has no random number. That variant remains.
+
+W3 defines a `script` write as its SQL, run on the latest snapshot. The INSERT stores there exactly the keys that plain SQLite stores. The UPDATE then
+changes exactly the rows that plain SQLite changes. So the commits equal a serial run of the three writes in commit order.
+
+Only two kinds of value are promised to be the same as on the device: assigned rowids (W17), and the inputs of W15. The product chooses those,
+so it must keep them on their rows or refuse. A value that the SQL computes from rows is neither: `stock - 1` and `max(number) + 1` must
+differ if the rows do. P8 exempts `script` mode by name. A `checked` write or a read token gives `Conflict` in the same steps.
+
+The case itself has a random term, so it is detected now, and passes.

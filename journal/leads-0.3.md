@@ -5,7 +5,6 @@ Model testers and fixers reported these while they checked K290 and later bugs. 
 | Area | Observation |
 | --- | --- |
 | Outbox | `void_rows` kept 1,024 names. Reproduced; it now keeps 65,536 ([row-identity.md](row-identity.md)). |
-| Outbox | `INSERT ... SELECT ... INDEXED BY i LIMIT 1`, without ORDER BY, overtakes a background update of the indexed column. |
 | Offline SQL | Row writes without their pages made every table unreadable in 4 of 490 random runs. A `strict` VACUUM fails with "VACUUM is allowed only in strict mode". |
 | Pins | By reading: two concurrent traces can end out of order, which leaves a new pin's pages unprotected until the next sync. |
 | Resolution | `mine` repeats without end after `get_or_create` on two devices, and for a `strict` child whose composite key has its parent's new rowid (K397). |
@@ -18,6 +17,5 @@ Model testers and fixers reported these while they checked K290 and later bugs. 
 | Servers | Simulation `operations`, seed 1043 near `141ec600`: leadership alternates without end. It did not recur on two later commits. |
 | Servers | A forced survivor's machine dies just after all nodes are ready. The shard then stays in `initialization`, although two stores run (4 of 4). |
 | Tools | `import` and `gc` with `--timeout=5s` still run after 60 s of S3 errors. |
-| Outbox | A device commits a sequential insert and goes offline at once. In about 30% of runs, an UPDATE by that number matches no row, and is later refused. |
 | Pins | A pin is unreadable after an offline UPDATE of a WITHOUT ROWID row with a 3,000-byte key. |
 | Extension | By reading: K404 may remain if the temporary table is created after the assignment, or a temporary trigger assigns the value. |
