@@ -104,7 +104,11 @@ fn no_query_shows_two_rows_with_one_key() {
             }
             has_only_inserted &= sql.starts_with("INSERT");
             let is_violation = complete.run_sql(&sql).is_err();
-            match device.run_sql(&query) {
+            let (result, tables) = (device.run_sql(&query), device.0.list_duplicated_tables());
+            let is_reported = !tables.unwrap().is_empty();
+            assert!(is_violation || !is_reported, "{context}");
+            assert!(is_reported || result.is_ok() || !has_only_inserted, "{context}");
+            match result {
                 // A deletion can empty a leaf that has no resident sibling.
                 Err(error) => assert!(
                     error.kind == ErrorKind::NotResident && (is_violation || !has_only_inserted),

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 
-use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{Script, Value};
 use lazypage_core::{ErrorKind, Result};
 use lazypage_vfs::PageSource;
@@ -25,8 +24,7 @@ fn has_resident_duplicate(handle: &Handle, table: &str) -> Result<bool> {
     let mut clauses = vec!["NOT INDEXED".to_owned()];
     for row in handle.query_rows(&format!("PRAGMA main.index_list({table})"))? {
         if let [_, Value::Text(index), ..] = &row[..] {
-            let condition = find_index_condition(handle, index)?;
-            clauses.push(format!("INDEXED BY {} {condition}", quote_identifier(index)));
+            clauses.push(format!("INDEXED BY {}", quote_identifier(index)));
         }
     }
     for clause in clauses {
@@ -38,19 +36,6 @@ fn has_resident_duplicate(handle: &Handle, table: &str) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// Returns the WHERE clause of `index`, or an empty string.
-fn find_index_condition(handle: &Handle, index: &str) -> Result<String> {
-    let name = index.replace('\'', "''");
-    let rows = handle.query_rows(&format!(
-        "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND name = '{name}'"
-    ))?;
-    let Some(Value::Text(sql)) = rows.iter().flatten().next() else { return Ok(String::new()) };
-    let keyword = tokenize(sql).find(|token| token.is_keyword("WHERE"));
-    let offset =
-        keyword.map_or(sql.len(), |token| token.text.as_ptr().addr() - sql.as_ptr().addr());
-    Ok(sql[offset..].to_owned())
 }
 
 fn list_duplicated_tables(handle: &Handle) -> Result<Vec<String>> {
