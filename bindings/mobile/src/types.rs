@@ -216,9 +216,10 @@ pub struct QueryResult {
     pub included_write_count: u64,
     /// Those that they do not, because their pages are not resident.
     pub missing_write_count: u64,
-    /// The included writes that have left a constraint check or a trigger to the server.
-    pub assumed_write_count: u64,
     pub statistics: Statistics,
+    /// The included writes that have left a constraint check or a trigger to the server.
+    #[uniffi(default = 0)]
+    pub assumed_write_count: u64,
 }
 
 impl From<client::QueryResult> for QueryResult {
