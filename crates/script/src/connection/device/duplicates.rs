@@ -41,8 +41,8 @@ fn has_resident_duplicate(handle: &Handle, table: &str) -> Result<bool> {
 fn list_duplicated_tables(handle: &Handle) -> Result<Vec<String>> {
     let mut candidates = BTreeSet::new();
     for row in handle.query_rows("SELECT tbl_name, rootpage FROM main.sqlite_schema")? {
-        // SAFETY: the connection is open, and the query has begun its read transaction.
         if let [Value::Text(table), Value::Integer(root_page)] = &row[..]
+            // SAFETY: the connection is open, and the query has begun its read transaction.
             && unsafe { lazypage_sqlite3_has_assumptions(handle.raw, *root_page as u32) } != 0
         {
             candidates.insert(table.clone());
