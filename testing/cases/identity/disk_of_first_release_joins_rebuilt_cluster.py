@@ -49,7 +49,12 @@ def check_start_of_node3(name: str, is_old: bool) -> None:
         deployment.start_machine(machine_id)
     time.sleep(10)  # Its recovery, and elections.
     if is_upgrade:  # No leader has demoted node3.
-        deployment.run_client("cluster", "recover", "--lost-node=node3", "--timeout=20s")
+        # A command that reaches node3 itself is refused, since that node runs.
+        deployment.kill_machines(3)
+        deployment.start_machine(3, "--role=store")
+        deployment.run_client("cluster", "recover", "--lost-node=node3", check=True)
+        deployment.kill_machines(3)
+        deployment.start_machine(3)
     rows = deployment.run_sql("jobs", "SELECT * FROM job", "--timeout=20s")
     exit_codes = [deployment.processes[machine_id].poll() for machine_id in (1, 2)]
     is_ready = deployment.is_node_ready(3) if is_old else deployment.wait_until_ready()
