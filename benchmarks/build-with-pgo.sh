@@ -3,7 +3,7 @@
 # Builds OUTPUT_DIRECTORY/lazypage with profile-guided and link-time optimization. It needs
 # `lazypage-sim` on PATH, and LLVM_PROFDATA to name an `llvm-profdata` of the LLVM version that
 # `rustc -vV` prints. Because of that, and of its two builds, it is not the default. Use it for
-# servers that CPU limits; journal/node-runtime.md has the gain.
+# servers that CPU limits; journal/decisions/node-runtime.md has the gain.
 set -euo pipefail
 mkdir -p "${1:?OUTPUT_DIRECTORY is missing}"
 output_directory=$(realpath "$1")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records and summarizes the nodes' metrics during a long run (journal/results-storage.md).
+"""Records and summarizes the nodes' metrics during a long run (journal/results/results-storage.md).
 
 On each server:   soak.py record HOST:METRICS_PORT node1.jsonl [--pause-file FILE]
 Afterwards:       soak.py summarize node1.jsonl node2.jsonl node3.jsonl

@@ -1,5 +1,5 @@
 # Build from the repository's root: docker build --file deploy/Dockerfile --tag lazypage .
-# docs/deployment.md describes how to run the image.
+# docs/operating/deployment.md describes how to run the image.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

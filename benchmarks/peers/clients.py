@@ -178,7 +178,7 @@ class TursoClient(Client):
             options = turso.sync.PartialSyncOpts(
                 turso.sync.PartialSyncPrefixBootstrap(segment_size),
                 segment_size=segment_size,
-                # Prefetching makes a cold wake three times slower (journal/peers.md).
+                # Prefetching makes a cold wake three times slower (journal/decisions/peers.md).
                 prefetch=False,
             )
         self.connection = turso.sync.connect(

@@ -15,7 +15,7 @@ use std::{env, fs};
 const SYMBOL_PREFIX: &str = "lazypage_";
 const PATCH_DIRECTORY: &str = "sqlite-patches";
 /// If set, SQLite's assertions check the patches. They slow every statement down, so only
-/// `.ci/checks/sqlite-assertions` sets it (`journal/sqlite-assertions.md`).
+/// `.ci/checks/sqlite-assertions` sets it (`journal/decisions/sqlite-assertions.md`).
 const DEBUG_VARIABLE: &str = "LAZYPAGE_SQLITE_DEBUG";
 
 /// Options that affect query plans or results match those of `sqlite-wasm-rs`, so that a browser

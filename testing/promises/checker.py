@@ -653,7 +653,7 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             events_by_volume[event["volume"]].append(event)
         if error := event.get("error"):
             counts[f"error {error} in {event['type']}"] += 1
-            # docs/rust-client.md lists the writes that cannot be retried or forced.
+            # docs/reference/rust-client.md lists the writes that cannot be retried or forced.
             is_documented = event["type"] == "resolve" and re.search(
                 "has no expectations|never inserted|the outbox has no write", event["message"]
             )

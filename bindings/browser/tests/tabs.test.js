@@ -100,7 +100,7 @@ test("a committed write whose reply was lost with its owner is never seen twice"
 });
 
 test("the manual's example runs", async (context) => {
-  const manual = await readFile(new URL("../../../docs/browser.md", import.meta.url), "utf8");
+  const manual = await readFile(new URL("../../../docs/reference/browser.md", import.meta.url), "utf8");
   const source = manual.match(/^```js\n(.*?)^```/ms)[1].replace('"lazypage"', "ORIGIN");
   const browser = await Browser.start(context);
   const { page, options } = await browser.openTab("jobs", { name: "other" });

@@ -178,7 +178,7 @@ fun main() {
     runScenario(Client(config))
     checkTokenRefresh(config)
     checkConnection(Client(config))
-    // The example of docs/mobile.md, which the build extracts.
+    // The example of docs/reference/mobile.md, which the build extracts.
     runWakeCycle(config, "example-replica")
     println("Kotlin conformance passed")
 }

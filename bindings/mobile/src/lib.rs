@@ -1,4 +1,4 @@
-//! The Rust client for Kotlin and Swift, through UniFFI. docs/mobile.md is the manual.
+//! The Rust client for Kotlin and Swift, through UniFFI. docs/reference/mobile.md is the manual.
 //!
 //! Every call blocks, so applications call from a background thread. Threads may share objects.
 

@@ -242,7 +242,7 @@ def test_the_outbox_never_shows_a_large_parameter_as_null(volume: str) -> None:
 
 def test_documentation_examples(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
-    manual = (Path(__file__).parents[3] / "docs" / "python.md").read_text()
+    manual = (Path(__file__).parents[3] / "docs/reference/python.md").read_text()
     examples = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
     assert examples
     exec("\n".join(examples), {})

@@ -2,7 +2,7 @@
 //!
 //! The application's SQLite hands the extension pages, which are useless once another commit has
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
-//! retried and forced. `journal/extension-row-changes.md` has the alternatives.
+//! retried and forced. `journal/decisions/extension-row-changes.md` has the alternatives.
 
 mod causes;
 mod deltas;

@@ -322,7 +322,7 @@ class OfflineCommitTest(OfflineTest):
         for body in "abc":
             connection.execute("INSERT INTO note VALUES (?)", [body])
         self.overtake_commits(connection, "INSERT INTO other VALUES (1)")
-        manual = (Path(__file__).parents[3] / "docs/sqlite-extension.md").read_text()
+        manual = (Path(__file__).parents[3] / "docs/reference/sqlite-extension.md").read_text()
         connection.executescript(manual.split("```sql\n")[1].split("```")[0])
         self.assertEqual(self.volume.run_sql("SELECT * FROM note")["rows"], [["a"], ["b"], ["c"]])
 

@@ -2,7 +2,7 @@
 //!
 //! Pages are allocated on one thread and freed on another, which glibc's allocator serializes.
 //! mimalloc hands a freed block out again only after the other free blocks of its page, when it has
-//! left the processor's caches. The stack returns the latest one. See `journal/request-batches.md`.
+//! left the processor's caches. The stack returns the latest one. See `journal/decisions/request-batches.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::UnsafeCell;

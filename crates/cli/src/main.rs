@@ -1,4 +1,4 @@
-//! `lazypage`: the servers, local clusters and the client, in one executable. See docs/cli.md.
+//! `lazypage`: the servers, local clusters and the client, in one executable. See docs/reference/cli.md.
 
 mod allocator;
 mod commands;

@@ -30,7 +30,7 @@ pub enum EarlyRows {
     /// If a round trip takes at least 50 ms.
     #[default]
     OnSlowLink,
-    /// On any link. It gains nothing on a fast one, and is for tests (journal/early-rows.md).
+    /// On any link. It gains nothing on a fast one, and is for tests (journal/decisions/early-rows.md).
     Always,
 }
 

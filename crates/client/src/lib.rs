@@ -3,7 +3,7 @@
 //! A [`Client`] opens a [`Replica`] of a volume. The replica reads at one snapshot, fetches pages
 //! as queries need them, and keeps every write in a durable outbox until its outcome is known.
 //! All calls block, and all handles may be shared between threads. A replica starts no thread:
-//! replies are processed by whichever call is waiting. `docs/rust-client.md` is the manual.
+//! replies are processed by whichever call is waiting. `docs/reference/rust-client.md` is the manual.
 //!
 //! ```no_run
 //! use lazypage_client::{Client, ClientConfig, WriteOptions, params};

@@ -46,7 +46,7 @@ impl Role {
     }
 }
 
-/// A cluster's machines and settings. docs/operations.md documents the file.
+/// A cluster's machines and settings. docs/operating/operations.md documents the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Deployment {

@@ -1,11 +1,15 @@
 //! Compares the keys and defaults in the documentation with those of the cluster file.
 
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use lazypage_cluster::Deployment;
 use serde_json::Value;
 
-const CONFIGURATION_PAGE: &str = include_str!("../../../docs/configuration.md");
+const CONFIGURATION_PAGE: &str = include_str!("../../../docs/operating/configuration.md");
 
 /// Returns the dotted name and the default of each key in the tables of the configuration page.
 fn list_documented_keys() -> Vec<(String, Option<&'static str>)> {
@@ -25,6 +29,20 @@ fn list_documented_keys() -> Vec<(String, Option<&'static str>)> {
 fn list_leaf_keys(name: &str, value: &Value) -> Vec<String> {
     let Value::Object(fields) = value else { return vec![name.trim_matches('.').to_owned()] };
     fields.iter().flat_map(|(key, value)| list_leaf_keys(&format!("{name}.{key}"), value)).collect()
+}
+
+/// Returns the Markdown files in `directory` and its subdirectories.
+fn list_pages(directory: &Path) -> Vec<PathBuf> {
+    let mut pages = Vec::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            pages.extend(list_pages(&path));
+        } else if path.extension().is_some_and(|extension| extension == "md") {
+            pages.push(path);
+        }
+    }
+    pages
 }
 
 #[test]
@@ -53,13 +71,12 @@ fn the_documented_defaults_are_the_real_ones() {
 fn other_pages_link_only_to_keys_that_exist() {
     let keys = list_documented_keys();
     let mut link_count = 0;
-    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs")).unwrap() {
-        let path = entry.unwrap().path();
-        if path.is_dir() {
-            continue;
-        }
+    for path in list_pages(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs")) {
         let page = fs::read_to_string(&path).unwrap();
-        for (end, _) in page.match_indices("`](configuration.md") {
+        for (end, _) in page.match_indices("`](") {
+            if !page[end..].split(')').next().unwrap().contains("configuration.md") {
+                continue;
+            }
             let name = page[..end].rsplit('`').next().unwrap();
             let is_key = keys.iter().any(|(key, _)| key.rsplit('.').next() == Some(name));
             assert!(is_key, "{} names the unknown key {name}", path.display());

@@ -30,7 +30,7 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 /// A short append that extends a file adds this many zeros. The appends that overwrite them change
-/// no metadata, so their fsync needs no commit of the file system's journal (journal/raft-cpu.md).
+/// no metadata, so their fsync needs no commit of the file system's journal (journal/decisions/raft-cpu.md).
 const PADDING_BYTES: usize = 512 << 10;
 /// Longer appends would write most bytes twice, for few saved commits.
 const MAX_PADDED_APPEND_BYTES: usize = 64 << 10;

@@ -6,7 +6,7 @@
 //!
 //! A node writes its own entries and those of each neighbour. With long periods, it starts its round
 //! when a neighbour's entries arrive, and delays the fsync for the other neighbours' entries. The
-//! rounds of all nodes then coincide, and each needs one fsync. `journal/raft-cpu.md` has the measurements.
+//! rounds of all nodes then coincide, and each needs one fsync. `journal/decisions/raft-cpu.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

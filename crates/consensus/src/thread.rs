@@ -1,7 +1,7 @@
 //! A thread of its own for the groups of a host.
 //!
 //! The driver, the log's writer and the connections to peers wake each other in every round. On a
-//! runtime with several threads, each of those steps would wake a thread. `journal/raft-cpu.md` has the measurements.
+//! runtime with several threads, each of those steps would wake a thread. `journal/decisions/raft-cpu.md` has the measurements.
 
 use std::io;
 use std::thread::JoinHandle;

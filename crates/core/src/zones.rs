@@ -1,4 +1,4 @@
-//! Zones: named sets of machines that may fail together (`journal/zones.md`).
+//! Zones: named sets of machines that may fail together (`journal/decisions/zones.md`).
 
 use std::collections::BTreeSet;
 

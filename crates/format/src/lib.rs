@@ -8,7 +8,7 @@
 //!   consists of zero values. It is not `Default::default()`.
 //! - A field of type `()` is retired. It keeps its tag, and any stored value is ignored.
 //!
-//! docs/formats.md has the encoding of each type, and the rules for changing a type.
+//! docs/internals/formats.md has the encoding of each type, and the rules for changing a type.
 
 mod decoder;
 mod encoder;

@@ -111,7 +111,7 @@ fn recorded_tags_are_unchanged() {
     let changed = find_changed_tags(&recorded, &current);
     assert!(
         changed.is_empty(),
-        "these lines of tags.txt no longer hold (docs/formats.md): {changed:#?}"
+        "these lines of tags.txt no longer hold (docs/internals/formats.md): {changed:#?}"
     );
 }
 

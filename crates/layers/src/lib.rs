@@ -4,7 +4,7 @@
 //! node-wide [`LayerStore`] writes layers, reads them through its cache and runs the tasks that
 //! [`plan_compaction`] selects. This crate neither names nor deletes objects, and it does not check
 //! retention on reads: the caller reads only at snapshots that are retained and that the manifest
-//! covers. The format is described in `docs/storage-format.md`.
+//! covers. The format is described in `docs/internals/storage-format.md`.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod cache;

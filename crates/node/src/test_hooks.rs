@@ -50,7 +50,7 @@ impl TestHooks {
         Duration::from_millis(self.read_number(STORAGE_DELAY_FILE))
     }
 
-    /// Background compaction starts no task while this file exists (journal/results-storage.md).
+    /// Background compaction starts no task while this file exists (journal/results/results-storage.md).
     pub(crate) fn get_compaction_pause_file(&self) -> PathBuf {
         self.0.join(COMPACTION_PAUSE_FILE)
     }

@@ -8,7 +8,7 @@
 //! Invariants:
 //! - The topology states intent. Safety rests on each group's own Raft membership.
 //! - Only committed topologies are distributed, and a node's topology version never decreases.
-//! - No step gives a zone a second voter of a group (`journal/zones.md`).
+//! - No step gives a zone a second voter of a group (`journal/decisions/zones.md`).
 //! - Shards start and serve while the metadata group is unavailable.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]

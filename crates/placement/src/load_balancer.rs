@@ -3,7 +3,7 @@
 //! It performs no I/O, and the caller supplies the time. A node's utilization is assumed to be
 //! proportional to its work: the commands of the shards that it leads, plus a fraction of those
 //! that it follows. The ratio of the two is measured per node, so it reflects the machine's speed.
-//! `journal/placement.md` explains the constants.
+//! `journal/decisions/placement.md` explains the constants.
 //!
 //! Invariants:
 //! - No move goes to a much slower disk.

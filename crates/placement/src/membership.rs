@@ -2,11 +2,11 @@
 //!
 //! A recovery needs the reports of all other voters, so a dead voter would block the next restart.
 //! The leader therefore demotes a silent voter, and promotes it when it has caught up
-//! (`journal/voter-demotion.md`).
+//! (`journal/decisions/voter-demotion.md`).
 //!
 //! No step puts more voters of one zone into a voter set than the assignment has, which is normally
 //! one. Every quorum then spans two zones. So a move within a zone exchanges its two replicas in one
-//! joint change (`journal/zones.md`).
+//! joint change (`journal/decisions/zones.md`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! The nodes form a ring, on which those of each zone are evenly spaced. Without zones, they are in
 //! the order of their ids. A shard is on its default leader and on the two nearest nodes of further
 //! failure domains. With zones of equal sizes, or none, those are the leader's neighbours. A node
-//! then exchanges Raft messages with two peers, and its shards share packets (`journal/placement.md`).
+//! then exchanges Raft messages with two peers, and its shards share packets (`journal/decisions/placement.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,5 +1,5 @@
 /*
-** B-tree writes on a device that lacks some pages. journal/partial-writes.md has the reasoning.
+** B-tree writes on a device that lacks some pages. journal/decisions/partial-writes.md has the reasoning.
 **
 ** A write that needs a missing page replaces the pointer to that page by LAZYPAGE_UNKNOWN_PAGE. A
 ** cursor that follows such a pointer fails exactly as on a missing page. The result is only read

@@ -1,5 +1,5 @@
 /*
-** Keeps a statement from showing two rows with one unique key. journal/assumed-keys.md has the options.
+** Keeps a statement from showing two rows with one unique key. journal/decisions/assumed-keys.md has the options.
 **
 ** A partial write assumes that a key in a missing page is unused. Another row with that key can still
 ** be reached through another b-tree. So the write records its assumption, and a later statement that

@@ -1,4 +1,4 @@
-//! Records the [`KeyList`] of a transaction. See `journal/row-identity.md`.
+//! Records the [`KeyList`] of a transaction. See `journal/decisions/row-identity.md`.
 //!
 //! The recorder logs each change of a key or a table. A rollback truncates the log, and the commit
 //! reduces it to its net effect.

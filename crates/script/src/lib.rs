@@ -1,7 +1,7 @@
 //! Runs, records and verifies SQL transactions on a [`PageSource`], for devices and nodes alike.
 //!
 //! A [`Connection`] never writes to its source: a transaction ends in an [`Execution`] that holds
-//! the changed pages. `docs/write-modes.md` describes what the [`RunMode`]s guarantee.
+//! the changed pages. `docs/reference/write-modes.md` describes what the [`RunMode`]s guarantee.
 
 mod authorizer;
 mod budget;

@@ -1,4 +1,4 @@
-//! The commands of a shard's log. Their tags are the stored format: see docs/formats.md.
+//! The commands of a shard's log. Their tags are the stored format: see docs/internals/formats.md.
 
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@
 //! in the page cache or the tail, or from the newest one in the manifest, which compaction never drops.
 //!
 //! Invariant: in a tail, every delta precedes every staged commit, so no base is in a staged layer.
-//! See `journal/log-deltas.md`.
+//! See `journal/decisions/log-deltas.md`.
 
 use bytes::Bytes;
 use foldhash::HashSet;

@@ -12,7 +12,7 @@
 //!   or below that checkpoint's watermark, so that no later command can refer to it either.
 //! - Only the cluster that owns the object storage deletes objects (`ownership`).
 //!
-//! `docs/storage.md` describes the behaviour and the stored formats.
+//! `docs/internals/storage.md` describes the behaviour and the stored formats.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 

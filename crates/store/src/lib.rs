@@ -2,7 +2,7 @@
 //!
 //! Objects are immutable. Each has three copies in distinct failure domains, and a put is
 //! acknowledged when two are durable. The stores keep their own membership, and do not depend on
-//! the nodes. docs/object-storage.md describes the behaviour and the formats.
+//! the nodes. docs/operating/object-storage.md describes the behaviour and the formats.
 
 mod client;
 mod config;

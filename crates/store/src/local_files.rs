@@ -6,7 +6,7 @@
 //! A read that misses the page cache fails at once, but still queues a disk read, and blocks if that
 //! queue is full. So the kernel is asked first. If it cannot tell, such reads are limited, and stop
 //! while the disk is slow.
-//! See `journal/cold-start.md`.
+//! See `journal/decisions/cold-start.md`.
 
 use std::fs::File;
 use std::ops::Range;

@@ -19,7 +19,7 @@ mod platform {
         Ok(openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?.into())
     }
 
-    /// Otherwise the kernel reads up to several MiB around a random read (journal/cold-start.md).
+    /// Otherwise the kernel reads up to several MiB around a random read (journal/decisions/cold-start.md).
     pub fn disable_read_ahead(file: &File) {
         _ = fadvise(file, 0, None, Advice::Random);
     }

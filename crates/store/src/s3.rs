@@ -56,7 +56,7 @@ pub struct S3Config {
     pub use_credential_chain: bool,
     /// For a server that refuses `If-None-Match` on a put. A put then checks for its name first,
     /// which does not exclude two clusters that start at the same moment
-    /// (journal/storage-ownership.md).
+    /// (journal/decisions/storage-ownership.md).
     #[serde(default)]
     pub disable_conditional_put: bool,
     /// Permits an `http://` endpoint, which is unencrypted.

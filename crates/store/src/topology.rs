@@ -33,7 +33,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// For this long, a store that has lost a hedged read is asked last.
 const OVERTAKEN_DURATION: Duration = Duration::from_secs(2);
 /// At full speed, an upload delays the Raft messages that share its network interface
-/// (journal/layer-upload-pacing.md).
+/// (journal/decisions/layer-upload-pacing.md).
 const PACED_UPLOAD_BYTES_PER_SECOND: u32 = 50_000_000;
 
 /// A separate TCP connection for each kind of traffic.

@@ -6,7 +6,7 @@
 //!
 //! A task moves to the multi-threaded runtime for good if its round has no time left, if one poll
 //! takes long, or if it waits often. So the endpoint keeps up with its socket, all cores are used
-//! under load, and a long request does not wait for ticks. See `journal/request-batches.md`.
+//! under load, and a long request does not wait for ticks. See `journal/decisions/request-batches.md`.
 //!
 //! Invariant: a task that is woken is polled, by the batch or by the runtime, even if the batch is
 //! dropped.

@@ -1,4 +1,4 @@
-//! The key directory: generation, loading and certificate rotation. docs/security.md lists its files.
+//! The key directory: generation, loading and certificate rotation. docs/operating/security.md lists its files.
 //!
 //! Devices and peers trust different roots, so the identity that a node shows to devices cannot
 //! authenticate a peer. A root signs one certificate, and its private key is never stored.

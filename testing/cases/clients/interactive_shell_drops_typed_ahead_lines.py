@@ -1,6 +1,6 @@
 """Input: on a terminal, the two UPDATEs of a transfer reach the shell together, between BEGIN and
 COMMIT. That happens to lines that are typed or pasted while a statement waits for the network.
-Expected: (W4, docs/cli.md) each line runs, so the COMMIT stores the whole transfer.
+Expected: (W4, docs/reference/cli.md) each line runs, so the COMMIT stores the whole transfer.
 bb9feb3: the line editor discards the input that follows the first line, without an error. Half of
 the transfer commits.
 """

@@ -1,7 +1,7 @@
 """Input: offline, a device edits one value twice, in two writes: of an FTS or R*Tree table, or
 through a view. Another device edits the same value. The first resolves with "theirs".
 Expected: no row is `assigned`, so it "discards the refused writes, with later edits of the same
-values" (docs/rust-client.md, W20). bb9feb3 empties the outbox with two resolutions.
+values" (docs/reference/rust-client.md, W20). bb9feb3 empties the outbox with two resolutions.
 973fb6c: every attempt fails with "overwrites a kept value", and both writes stay in the outbox.
 """
 

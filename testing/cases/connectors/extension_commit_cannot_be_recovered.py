@@ -2,7 +2,7 @@
 that changes an FTS5 table. Its error says that the write stays queued and must not be run again. (b) An
 offline COMMIT inserts 2,000 rows of 10 KB. In both cases the application then commits a small UPDATE
 offline, another device commits an unrelated row, and the application runs the recovery of
-docs/sqlite-extension.md, and then `lazypage_retry(id, 1)`.
+docs/reference/sqlite-extension.md, and then `lazypage_retry(id, 1)`.
 Expected: (C33, C35, C7, P7.2) a COMMIT that is queued can be resolved, and commits. One that cannot
 be stored as rows fails in a way that tells the application to run it again. For the FTS5 row, `mine`
 may instead fail, if `lazypage_discard` succeeds. The UPDATE always commits, and the outbox ends empty.

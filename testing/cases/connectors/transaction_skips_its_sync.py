@@ -1,6 +1,6 @@
 """Input 1: with `pool_pre_ping`, another device commits between a checkout and `begin()`.
 Input 2: after SQLITE_BUSY_SNAPSHOT, the extension's implicit sync fails in an outage, which ends.
-Expected (K377, C21; docs/sqlite-extension.md, "The next transaction syncs"): the read sees the commit.
+Expected (K377, C21; docs/reference/sqlite-extension.md, "The next transaction syncs"): the read sees the commit.
 Fault: it does not sync, and returns the older value.
 """
 

@@ -1,6 +1,6 @@
 """An offline COMMIT of the extension counts rows, without reading the table's root page on its own connection.
 
-Expected: another device's insert is listed as a changed read (P8.1, docs/sqlite-extension.md).
+Expected: another device's insert is listed as a changed read (P8.1, docs/reference/sqlite-extension.md).
 Fault: the conflict has no rows, so the manual's recovery cancels a job that has a booking.
 """
 

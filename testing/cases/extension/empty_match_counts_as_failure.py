@@ -1,6 +1,6 @@
 """No statement of an offline COMMIT of the extension fails or skips a row. Another device inserts unrelated rows.
 
-Expected: the conflict has no rows, so the manual's recovery commits (docs/sqlite-extension.md, "Offline COMMITs").
+Expected: the conflict has no rows, so the manual's recovery commits (docs/reference/sqlite-extension.md, "Offline COMMITs").
 Fault: the columns of every constraint that could have failed are compared in all rows.
 """
 

@@ -1,6 +1,6 @@
 """A DO UPDATE, or the trigger of a cascade, fails in an offline COMMIT of the extension. Another device removes the cause.
 
-Expected: the conflict lists that read (P8.1, W10; docs/sqlite-extension.md, "Offline COMMITs").
+Expected: the conflict lists that read (P8.1, W10; docs/reference/sqlite-extension.md, "Offline COMMITs").
 Fault: the conflict has no rows, so the manual's recovery commits without the statement's change.
 """
 

@@ -1,5 +1,5 @@
 """Input: a random offline transaction of the extension races a random commit of another device.
-Expected: (P8.1) if the recovery of docs/sqlite-extension.md commits it, its reads and the final rows
+Expected: (P8.1) if the recovery of docs/reference/sqlite-extension.md commits it, its reads and the final rows
 equal those of plain SQLite after that commit. False conflicts stay within FALSE_CONFLICT_LIMITS.
 Fault: it commits on an outdated read.
 

@@ -1,7 +1,7 @@
 """Input: an offline COMMIT of the extension deletes the last job, inserts a job that gets its
 rowid, and finishes job 101. Another device updates the deleted job. The application keeps "theirs".
 Expected: (W20, P7.2) the changes that are not listed commit, or the resolution is refused and the
-write stays in the outbox, as docs/sqlite-extension.md says for a replaced row.
+write stays in the outbox, as docs/reference/sqlite-extension.md says for a replaced row.
 cc8123e: the DELETE is listed as a `side_effect`. "theirs" succeeds and drops the whole COMMIT,
 including the UPDATE of job 101, which bb9feb3 commits.
 """

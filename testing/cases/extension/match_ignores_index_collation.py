@@ -1,6 +1,6 @@
 """Input: an offline COMMIT of the extension updates `WHERE email = 'a@x'`. The column is NOCASE,
 and its unique index BINARY. Another device inserts 'A@x', which matches too.
-Expected (K368, P8.1, docs/sqlite-extension.md): the changed result of the WHERE clause is listed.
+Expected (K368, P8.1, docs/reference/sqlite-extension.md): the changed result of the WHERE clause is listed.
 Fault: no row is listed, so the documented recovery commits, and the new row is not updated.
 """
 

@@ -1,6 +1,6 @@
 """Input: a table has a TEXT primary key. An offline COMMIT of the extension deletes its rows and
 inserts new ones, as a form that saves a list does. Another device changes only another table. The
-application runs the recovery of docs/sqlite-extension.md.
+application runs the recovery of docs/reference/sqlite-extension.md.
 Expected: (C33, C34) the conflict has no rows, and `mine` commits the list.
 3c1cac0: a DELETE by key does not release its hidden rowid, so the device's own deleted row counts
 as another device's. `mine` fails with "another device has taken the rowid", since a quantity has

@@ -1,6 +1,6 @@
 """Input: an offline COMMIT of the extension takes a job within a SAVEPOINT, reads its total hours,
 rolls back to the SAVEPOINT, and stores that total. Another device changes the job's hours.
-Expected (K375, P8.1, docs/sqlite-extension.md): the changed result of the query is listed.
+Expected (K375, P8.1, docs/reference/sqlite-extension.md): the changed result of the query is listed.
 Fault: no row is listed, so the documented recovery commits the outdated total.
 """
 

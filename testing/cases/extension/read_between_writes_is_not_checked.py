@@ -1,6 +1,6 @@
 """An offline COMMIT of the extension runs a join between two writes of one of its tables. Another device changes the joined row.
 
-Expected: the conflict lists the read, as docs/sqlite-extension.md states ("Its result has changed"; P8.1).
+Expected: the conflict lists the read, as docs/reference/sqlite-extension.md states ("Its result has changed"; P8.1).
 Fault: the conflict has no rows, so the manual's recovery commits an invoice with the old rate.
 """
 

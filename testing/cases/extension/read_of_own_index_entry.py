@@ -1,6 +1,6 @@
 """Input: an offline COMMIT of the extension updates a row, and reads a value that depends on that update
 and on another column, through an index or a generated column. Another device changes that column.
-Expected: (P8.1) the recovery of docs/sqlite-extension.md leaves a conflict.
+Expected: (P8.1) the recovery of docs/reference/sqlite-extension.md leaves a conflict.
 Fault: the outdated value commits, because the entry of the base is unchanged.
 """
 

@@ -1,6 +1,6 @@
 """Input: an offline COMMIT of the extension reads a value, by one of several kinds of statement.
 Another device changes that value. The application resolves only conflicts without rows.
-Expected: (P8.1, K12, K70, docs/sqlite-extension.md) a conflict lists the read.
+Expected: (P8.1, K12, K70, docs/reference/sqlite-extension.md) a conflict lists the read.
 Fault: no row is listed, and the write commits on the stale read.
 """
 

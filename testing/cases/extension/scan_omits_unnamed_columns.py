@@ -1,7 +1,7 @@
 """Input: an offline COMMIT of the extension reads, with a REAL parameter (every number of
 better-sqlite3) or in a trigger, `x IN table` or the hidden rowid of a table with a TEXT key.
 Another device changes the result.
-Expected (K367, P8.1, docs/sqlite-extension.md): the conflict lists a row.
+Expected (K367, P8.1, docs/reference/sqlite-extension.md): the conflict lists a row.
 Fault: it lists none, so the documented recovery commits a value from the outdated read.
 """
 

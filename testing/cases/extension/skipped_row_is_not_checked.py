@@ -1,6 +1,6 @@
 """A constraint makes a statement of an offline COMMIT of the extension skip a row, or fail. Another device removes the cause.
 
-Expected: the conflict lists that read (P8.1, W10; docs/sqlite-extension.md, "Offline COMMITs").
+Expected: the conflict lists that read (P8.1, W10; docs/reference/sqlite-extension.md, "Offline COMMITs").
 Fault: the conflict has no rows, so the manual's recovery commits. The ignored row is missing, and a merge loses its tag.
 """
 

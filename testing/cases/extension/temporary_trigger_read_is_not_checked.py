@@ -1,7 +1,7 @@
 """A temporary trigger of an offline COMMIT of the extension reads a rate, which another device changes.
 The application restarts, and recovers before it creates the trigger again.
 
-Expected: the conflict lists the read (P8.1; docs/sqlite-extension.md, "One in a trigger").
+Expected: the conflict lists the read (P8.1; docs/reference/sqlite-extension.md, "One in a trigger").
 Fault: the conflict has no rows, so the manual's recovery commits an invoice with the old rate.
 """
 

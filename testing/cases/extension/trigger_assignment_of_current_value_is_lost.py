@@ -1,7 +1,7 @@
 """A trigger of an offline COMMIT of the extension marks a job as dirty in a WITHOUT ROWID table, where it is dirty already.
 Another device clears the mark.
 
-Expected: the conflict lists the mark, or the recovery sets it again (W8, W9; docs/sqlite-extension.md: "An assignment of the
+Expected: the conflict lists the mark, or the recovery sets it again (W8, W9; docs/reference/sqlite-extension.md: "An assignment of the
 current value that the extension cannot confirm is listed as a read").
 Fault: the conflict has no rows, and the job's edit commits without its mark.
 """

@@ -1,7 +1,7 @@
 """An offline COMMIT of the extension inserts a row and updates it, or updates a row and deletes it. The UPDATE has a trigger.
 
 Expected: a changed value that the trigger read is listed, and a trigger that was created meanwhile runs or prevents the
-resolution (docs/sqlite-extension.md, "Offline COMMITs"; P8.1, C33).
+resolution (docs/reference/sqlite-extension.md, "Offline COMMITs"; P8.1, C33).
 Fault: only the net change of a row selects triggers, so the conflict has no rows and the manual's recovery commits.
 """
 

@@ -1,6 +1,6 @@
 """An offline upsert of the extension updates a row by a UNIQUE column. Another device gives that value to another row.
 
-Expected: a conflict lists the key, as it does for the equivalent UPDATE (P8.1, P9.1, docs/sqlite-extension.md).
+Expected: a conflict lists the key, as it does for the equivalent UPDATE (P8.1, P9.1, docs/reference/sqlite-extension.md).
 Fault: the conflict has no rows, and the manual's recovery overwrites the row that no longer has the key.
 """
 

@@ -2,7 +2,7 @@
 leader restarts and reports to both followers, which cannot yet hear each other, since one is
 paused. The old leader then restarts on an older copy of its disk, and the pause ends.
 Expected: the two intact disks hold every commit, so the shard serves (P1.3, K19). According to
-docs/replication.md, a halt takes two bad disks.
+docs/internals/replication.md, a halt takes two bad disks.
 fd75f69: both followers abandon their copy but keep the first report's bound. The group is halted.
 bb9feb3 serves, because it copied small entries with the first report.
 """

@@ -1,5 +1,5 @@
 """`cluster recover` cannot recover without two nodes that both vote in the metadata group.
-Input: six machines in three zones, numbered as docs/replication.md recommends, lose power. Machines
+Input: six machines in three zones, numbered as docs/internals/replication.md recommends, lose power. Machines
 1 and 4, which are one zone, do not return. Each shard keeps two of three intact disks, and the
 metadata group three of five.
 Expected: `cluster recover`, with `--lost-node` for each lost node, makes every volume readable.

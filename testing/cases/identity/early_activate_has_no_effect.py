@@ -1,4 +1,4 @@
-"""Input: all nodes of a cluster on S3 move to new addresses. As docs/operations.md says, they are
+"""Input: all nodes of a cluster on S3 move to new addresses. As docs/operating/operations.md says, they are
 started, and `cluster activate node1` is run: at once, or in the control after 10 s.
 Expected: once the command has succeeded, the cluster is ready and stores checkpoints (O8, O27).
 Fault: the command confirms the recorded addresses, which are the old ones for the first 3 s of the

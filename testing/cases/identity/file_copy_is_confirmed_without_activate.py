@@ -2,7 +2,7 @@
 Input: the nodes' files are copied. The original commits a row and is stopped. The copy runs on the
 same S3 prefix, to rehearse (a) the upgrade from 0.2.0 or (b) a force. The original restarts.
 Expected: a cluster with new addresses or copied directories stores no checkpoint and deletes no
-object (docs/storage.md), so the original returns both rows (P1.2).
+object (docs/internals/storage.md), so the original returns both rows (P1.2).
 Fault: the copy deletes the original's checkpoint. (a) Any address is confirmed while there is no
 claim, here since S3 fails for the first seconds. (b) The first directory report after a force is
 trusted.

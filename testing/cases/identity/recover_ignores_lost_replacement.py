@@ -2,7 +2,7 @@
 Input: three machines with stores. node3 is demoted, node2 is lost, and `cluster recover` gives
 node3 its vote. A row is committed. After a power loss, node1 starts empty, machine 2 returns,
 and machine 3 stays down. The shard waits for node3, so the operator recovers without that node.
-Expected: "a group that has also lost another disk stays halted" (docs/replication.md, P1.3, O12).
+Expected: "a group that has also lost another disk stays halted" (docs/internals/replication.md, P1.3, O12).
 The row is there once machine 3 returns.
 Fault: the command exits 0, and the shard serves without the row, under the same volume id.
 store1 has the marker of the first recovery, but the lost node counts as having answered.

@@ -1,4 +1,4 @@
-"""K1 (journal/bug-k1-copied-cluster.md).
+"""K1 (journal/bugs/bug-k1-copied-cluster.md).
 Input: images of the nodes' disks are taken. The original commits a row and is stopped. The images run
 twice at the same addresses, commit, collect garbage and purge the volume. Then the original restarts.
 An image keeps inode numbers, so the case replaces only the files within the directories.

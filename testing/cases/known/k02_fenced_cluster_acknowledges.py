@@ -1,4 +1,4 @@
-"""K2 (journal/bug-k2-takeover-during-outage.md).
+"""K2 (journal/bugs/bug-k2-takeover-during-outage.md).
 Input: a second cluster runs `cluster rebuild` on the bucket of a running one, which may get 503 from
 object storage. The first cluster receives a write 15 s after that returns.
 Expected: (O15, B1, S1) the rebuild fails and the first cluster keeps the row, unless the operator has

@@ -1,7 +1,7 @@
 """K5, first part.
 Input: a follower crashes, the other two nodes commit a row, and lose power. One of them restarts
 with a disk snapshot from before the commit, the other with an empty disk.
-Expected: the limit of P1 for two bad disks (journal/bug-k5-lost-disk-after-recover.md). The shard
+Expected: the limit of P1 for two bad disks (journal/bugs/bug-k5-lost-disk-after-recover.md). The shard
 serves without the row. The device that committed it gets `VolumeRecreated`, and its write is not applied.
 """
 

@@ -1,4 +1,4 @@
-"""K131, the part that has no fix (journal/bug-k131-cold-cache-in-outage.md).
+"""K131, the part that has no fix (journal/bugs/bug-k131-cold-cache-in-outage.md).
 Input: the nodes' caches are too small for a volume's layer metadata. S3 answers 503, and a client
 commits one whole page under a supplied id.
 Expected: (S1) the commit succeeds.

@@ -4,7 +4,7 @@ Input: a relay delays one management request and closes the client's side, so th
 (b) `device restore` succeeds. The device is revoked again, `device list-revoked` runs 1,030 times,
 and the delayed request arrives.
 Expected: (P2.2, P2.5, A9) the refused drain has no effect, and the device's token is still refused.
-bb9feb3: node3 is drained, and the revocation is undone. docs/guarantees.md says that listings count.
+bb9feb3: node3 is drained, and the revocation is undone. docs/reference/guarantees.md says that listings count.
 """
 
 import asyncio

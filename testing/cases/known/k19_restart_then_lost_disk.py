@@ -3,7 +3,7 @@ Input: all nodes lose power while the leader alone has logged one unacknowledged
 restart, and the old leader loses its disk between the recovery and the election.
 (a) The write has 2 MB. (b) It has 100 bytes, and the old leader starts 7 s after the others.
 Expected: (P1.3, P5.2) the two intact disks hold every commit, so the shard serves. The halt is a
-documented limit of P5.2, but docs/replication.md excludes (b): entries below 1 MiB are copied.
+documented limit of P5.2, but docs/internals/replication.md excludes (b): entries below 1 MiB are copied.
 bb9feb3: in both variants the nodes log `the group is halted`, and need `cluster force`.
 """
 

@@ -2,7 +2,7 @@
 Input: a queued `script` write copies the drafts, of which its device has none, and then inserts a
 last row. Another device adds a draft.
 Expected: (W17) the last row keeps the rowid that was shown. A copy that only the server inserts gets
-a higher one, as docs/write-modes.md states.
+a higher one, as docs/reference/write-modes.md states.
 """
 
 from support import Cluster, check_result, exit_with_status, upload_outbox

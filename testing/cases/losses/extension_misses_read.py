@@ -1,5 +1,5 @@
 """Input: offline COMMITs of the extension that depend on a read. Another device changes its result.
-Expected: (P8.1) the recovery of docs/sqlite-extension.md leaves a conflict.
+Expected: (P8.1) the recovery of docs/reference/sqlite-extension.md leaves a conflict.
 Fault: the outdated value commits.
 """
 

@@ -2,7 +2,7 @@
 corrected. A new, empty `jobs` is created and deleted, and `volume delete jobs --purge` is run to destroy it.
 The operator then runs `volume undelete jobs`.
 Expected: `--purge` destroys "the last deleted one", and `undelete` recovers the first volume (O23, O24).
-"The wall clock is only displayed" (docs/storage.md, P6.2).
+"The wall clock is only displayed" (docs/internals/storage.md, P6.2).
 bb9feb3: deleted volumes are ordered by wall clock time. The purge destroys the first volume with its rows,
 and `undelete` returns the empty one.
 Requires: cc.

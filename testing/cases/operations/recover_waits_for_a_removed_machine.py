@@ -1,4 +1,4 @@
-"""Input: machine 3 of three is replaced as docs/operations.md says: machine 4 is added, `cluster remove node3`
+"""Input: machine 3 of three is replaced as docs/operating/operations.md says: machine 4 is added, `cluster remove node3`
 returns, and its server is stopped. Later all machines lose power, and machine 2 does not return. The
 operator starts machines 1 and 4, and runs `cluster recover --lost-node node2`.
 Expected: the command succeeds, and the cluster works without that node (O10, P5.2).

@@ -1,6 +1,6 @@
 """Input: all nodes of a cluster with the volumes `first` and `second` are lost. One object of `second` is
 missing, so `cluster rebuild` adopts `first`, names `second` and exits 1. The operator restores the object,
-and repeats the three steps of "Rebuilding from object storage" in docs/operations.md.
+and repeats the three steps of "Rebuilding from object storage" in docs/operating/operations.md.
 Expected: a rebuild that exits 0 has recovered every volume; otherwise it names each unrecovered one (O13,
 O14). "Running it again prints the same list."
 bb9feb3: the second rebuild reads only the checkpoint of the unfinished one. It exits 0 with no failure, and

@@ -1,7 +1,7 @@
 """Input: a cluster on stores has had over 1,024 metadata changes since its last start (here calls of
 `device revoke`). Machine 3 is down for longer than `dead_timeout`. Meanwhile
 machines 1, 2 and 1 are restarted, one at a time. Machine 3 then returns with its own disk.
-Expected: no effect and no action (O1, P5.2; "One is dead and another restarts" in docs/operations.md). Only a
+Expected: no effect and no action (O1, P5.2; "One is dead and another restarts" in docs/operating/operations.md). Only a
 copy of the nodes' disks is fenced (S4).
 bb9feb3: store 3 missed the deletion of an old `owners/starts/*-accepted` marker, and brings it back. Nodes 1
 and 2 take it for a copy of the cluster and fence themselves. They keep their leaderships, so those shards'

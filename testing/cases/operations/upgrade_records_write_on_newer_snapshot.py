@@ -5,7 +5,7 @@ are upgraded, and the replica has moved to the newer snapshot in one of two ways
 - `retry`: on a slow link, the write followed the acknowledgement of an earlier one, before that one's pages
   had arrived. A sync refused it with Conflict, and the application queued `retry_write`.
 Expected: the write is refused, as 0.1.0 would refuse it (P8.1, W23). CHANGELOG.md says so for the retry of a
-conflict, and docs/rust-client.md for a replica that has left the write's snapshot (F4).
+conflict, and docs/reference/rust-client.md for a replica that has left the write's snapshot (F4).
 bb9feb3: the conversion takes `created_lsn` for the snapshot that the write was made on. It drops the
 expectations, records the write on the newer snapshot, and the commit silently overwrites 'cancelled'.
 Requires: CASE_RELEASE_DIRECTORY with release 0.1.0.

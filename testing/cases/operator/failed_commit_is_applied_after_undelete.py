@@ -1,6 +1,6 @@
 """Input: an operator deletes a volume by mistake while an extension connection is open. An INSERT
 fails. After `volume undelete`, the application syncs and runs the INSERT again, since
-docs/sqlite-extension.md says that only an `Unavailable` error leaves the write queued.
+docs/reference/sqlite-extension.md says that only an `Unavailable` error leaves the write queued.
 Expected: the row is inserted once (C31, B2, O23). Either the failed COMMIT has no effect, or the
 manual's rule for SQLITE_IOERR_FSYNC covers it.
 bb9feb3: the COMMIT fails with `VolumeNotFound`, stays in the outbox, and commits after the undelete.
@@ -20,7 +20,7 @@ from support import (
 from support_connectors import call_function
 
 INSERT_SQL = "INSERT INTO note VALUES ('charged 80')"
-MANUAL_LINES = Path("docs/sqlite-extension.md").read_text().splitlines()
+MANUAL_LINES = Path("docs/reference/sqlite-extension.md").read_text().splitlines()
 QUEUED_RULE = next(line for line in MANUAL_LINES if line.startswith("| `SQLITE_IOERR_FSYNC`"))
 
 cluster = Cluster("--shards=1")

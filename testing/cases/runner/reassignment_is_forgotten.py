@@ -1,7 +1,7 @@
 """K323.
 Input: an offline device edits job 2. Another device deletes that job and inserts an equal one. Its
 transaction then rolls back a later savepoint, or a later commit saves the new row with REPLACE.
-Expected: a conflict, "even with equal values" (docs/write-modes.md).
+Expected: a conflict, "even with equal values" (docs/reference/write-modes.md).
 Fault: the edit commits on the new job.
 Control: the reuse alone.
 """

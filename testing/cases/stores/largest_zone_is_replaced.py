@@ -1,5 +1,5 @@
 """Input: four of six machines are in one zone, and fall silent. A surviving machine restarts. The
-operator adds a machine in a new zone, and removes the lost nodes and stores, as docs/zones.md says.
+operator adds a machine in a new zone, and removes the lost nodes and stores, as docs/operating/zones.md says.
 Expected: the cluster commits and collects garbage with a minority of its machines. The removals
 complete, and another zone can then lose its disks.
 """

@@ -1,5 +1,5 @@
 """Input: each of three machines in turn stops, and starts at a new address. The others keep running.
-Expected: running servers use the new addresses (docs/replication.md), so `gc` succeeds.
+Expected: running servers use the new addresses (docs/internals/replication.md), so `gc` succeeds.
 Fault: a store does not announce its new address, and a configured address always has priority. The
 first machine then reaches only its own store.
 """

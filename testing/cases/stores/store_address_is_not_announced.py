@@ -1,7 +1,7 @@
 """Input: machine 3 moves to a new address with a copy of its disk, while the others keep running.
 Then either the move is rolled back to the previous disk and address, or machine 2 moves to the
 address that machine 3 has left.
-Expected: (O8, docs/object-storage.md) running servers reach every store, so each object gets three
+Expected: (O8, docs/operating/object-storage.md) running servers reach every store, so each object gets three
 copies.
 Fault: a store announces only an address that its last configuration did not list for any store. The
 running servers keep the announced address, at which nothing listens.

@@ -1,4 +1,4 @@
-//! Records what clients send and receive, and checks the record against `docs/guarantees.md`.
+//! Records what clients send and receive, and checks the record against `docs/reference/guarantees.md`.
 //!
 //! The checker takes only the message types from the product. It decodes pages, chains snapshot
 //! hashes and tracks page versions with its own code, so a bug there cannot hide itself.

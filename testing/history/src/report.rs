@@ -55,7 +55,7 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
-    /// Returns the promise of `docs/guarantees.md` that is broken.
+    /// Returns the promise of `docs/reference/guarantees.md` that is broken.
     pub fn get_promise(self) -> &'static str {
         use ViolationKind::*;
         match self {

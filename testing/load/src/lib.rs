@@ -1,5 +1,5 @@
 //! The simulator: runs a workload of `workloads/FORMAT.md` with the real client library against a
-//! real cluster, injects faults, and checks the result. See `docs/simulator.md`.
+//! real cluster, injects faults, and checks the result. See `docs/internals/simulator.md`.
 
 mod backlog;
 pub mod campaign;

@@ -82,19 +82,19 @@ pub struct Variations {
     pub keyless_groups: Vec<String>,
     /// A stale strict write waits a random time, up to a bound that doubles until this limit, in
     /// place of a reservation. It is slower and unfair, and only for comparison
-    /// (journal/hot-volume.md).
+    /// (journal/decisions/hot-volume.md).
     #[arg(long, value_name = "MS")]
     pub max_backoff_ms: Option<u32>,
     /// A wake's sync ends before its first read is issued. By default they share one exchange,
-    /// which saves a cold device a round trip (journal/wake-round-trips.md).
+    /// which saves a cold device a round trip (journal/decisions/wake-round-trips.md).
     #[arg(long)]
     pub separate_sync: bool,
     /// A read returns only once its pages have arrived, as with `EarlyRows::Never`. It is slower,
-    /// and only for comparison (journal/early-rows.md).
+    /// and only for comparison (journal/decisions/early-rows.md).
     #[arg(long)]
     pub pages_first: bool,
     /// The read of one row of a list does not fetch the other rows. It is slower, and only for
-    /// comparison (journal/read-prediction.md).
+    /// comparison (journal/decisions/read-prediction.md).
     #[arg(long)]
     pub no_read_prediction: bool,
     /// This share of the devices keeps its replica in a directory, and starts a new client and opens

@@ -1,4 +1,4 @@
-//! A short run of the simulation. `docs/replication.md` gives the command for a long one.
+//! A short run of the simulation. `docs/internals/replication.md` gives the command for a long one.
 
 use std::process::Command;
 

@@ -4,7 +4,7 @@
 //! or `writes.rs` proves that a narrower check covers that statement. A range that cannot be compared
 //! counts as changed. A conflict lists the difference, and only the application accepts it.
 //!
-//! Every check is a query of the base, in the script's read token. `journal/extension-read-ranges.md`
+//! Every check is a query of the base, in the script's read token. `journal/decisions/extension-read-ranges.md`
 //! has the alternatives.
 
 mod filters;

@@ -1,4 +1,4 @@
-//! The examples of `docs/rust-client.md`, which must appear here verbatim and run.
+//! The examples of `docs/reference/rust-client.md`, which must appear here verbatim and run.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -103,7 +103,8 @@ fn examples_run() {
 fn manual_has_only_these_examples() {
     let remove_white_space = |text: &str| text.split_whitespace().collect::<String>();
     let source = remove_white_space(include_str!("manual.rs"));
-    let blocks = include_str!("../../../../docs/rust-client.md").split("```rust\n").skip(1);
+    let blocks =
+        include_str!("../../../../docs/reference/rust-client.md").split("```rust\n").skip(1);
     let examples: Vec<_> = blocks.map(|block| block.split("```").next().unwrap()).collect();
     assert!(examples.len() >= 8);
     for example in examples {

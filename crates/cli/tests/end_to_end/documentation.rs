@@ -1,4 +1,4 @@
-//! Runs the examples of docs/cli.md and docs/operations.md.
+//! Runs the examples of docs/reference/cli.md and docs/operating/operations.md.
 
 use std::{fs, path::Path, process::Command};
 
@@ -17,7 +17,7 @@ fn the_command_line_examples_run_in_order() {
     let cli = Cli::new("");
     let source = rusqlite::Connection::open(cli.get_path("jobs.db")).unwrap();
     source.execute_batch(include_str!("../../../../bindings/conformance/jobs.sql")).unwrap();
-    let manual = include_str!("../../../../docs/cli.md");
+    let manual = include_str!("../../../../docs/reference/cli.md");
     fs::write(cli.get_path("claim.json"), extract_blocks(manual, "json")).unwrap();
     let binary_directory = Path::new(BINARY).parent().unwrap().display();
     let output = Command::new("sh")
@@ -37,7 +37,10 @@ fn the_command_line_examples_run_in_order() {
 fn the_example_cluster_file_is_valid() {
     let cli = Cli::new("");
     let path = cli.get_path("cluster.toml");
-    fs::write(&path, extract_blocks(include_str!("../../../../docs/operations.md"), "toml"))
-        .unwrap();
+    fs::write(
+        &path,
+        extract_blocks(include_str!("../../../../docs/operating/operations.md"), "toml"),
+    )
+    .unwrap();
     assert_eq!(Deployment::read_file(&path).unwrap().list_endpoints().len(), 3);
 }

@@ -1,4 +1,4 @@
-//! `cluster status`, metrics, health endpoints and logs, as docs/operations.md describes them.
+//! `cluster status`, metrics, health endpoints and logs, as docs/operating/operations.md describes them.
 
 use std::{
     fs,
@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::support::{TestCluster, wait_until};
 
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../docs/operating/operations.md");
 
 /// Returns the status code and the whole response.
 pub fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u16, String) {

@@ -1,5 +1,5 @@
 //! Opens data that an earlier release wrote. A fixture is never regenerated: a release that changes
-//! a format adds another (docs/formats.md).
+//! a format adds another (docs/internals/formats.md).
 
 use std::{fs, path::Path, time::Duration};
 

@@ -1,7 +1,7 @@
 //! Builds the view with the device's unconfirmed writes, by running them on the snapshot.
 //!
 //! A replay uses only resident pages, and leaves out what it can do without
-//! (`journal/partial-writes.md`). If a write cannot run, its expectations do not hold, or it has
+//! (`journal/decisions/partial-writes.md`). If a write cannot run, its expectations do not hold, or it has
 //! committed with other changes, the tables that it may change become unreadable. A transaction that
 //! needs such a part fails with `NotResident`, and asks for a complete view. Only
 //! [`Engine::record_outbox`] gives an entry expectations or cancels it.

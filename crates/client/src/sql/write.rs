@@ -215,7 +215,7 @@ impl Replica {
     /// Runs a checked write on the server's head, where it cannot lose.
     ///
     /// The application has seen nothing of a run on the device, so repeating that until it commits
-    /// has the same effect, takes more round trips and can starve (journal/write-retries.md).
+    /// has the same effect, takes more round trips and can starve (journal/decisions/write-retries.md).
     fn retry_on_head(&self, script: &Script, mut attempt: Attempt) -> Result<WriteResult> {
         attempt.mode = WriteMode::Script;
         attempt.allows_no_change = true;

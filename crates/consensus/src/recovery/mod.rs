@@ -14,7 +14,7 @@
 //! A bound on an entry that only one disk holds halts the group if that disk is lost. So a running
 //! leader reports what it has counted instead of its whole log, and otherwise the bound is
 //! stored together with a copy of those entries.
-//! No bound is ever lowered: see `journal/raft-recovery.md`.
+//! No bound is ever lowered: see `journal/decisions/raft-recovery.md`.
 
 mod bound_monitor;
 mod force_monitor;

@@ -2,7 +2,7 @@
 //!
 //! A frame is [`TAG`] and then steps that each append to the page. A step is the varint
 //! `length << 2 | kind`, followed by its bytes for [`LITERAL`] and by a varint offset for [`COPY`].
-//! See `journal/storage-cpu.md`.
+//! See `journal/decisions/storage-cpu.md`.
 
 use crate::{Result, error};
 

@@ -3,7 +3,7 @@
 //! Pages do not show whether a row was updated, or deleted and inserted again. So each commit has a
 //! [`KeyList`]. A volume's [`KeyCatalog`] gives its tables ids, and dates their last deletes. A
 //! [`KeySource`] indexes the lists. Together they give the [`RowFate`] of each row of a
-//! [`RowBasis`]. See `journal/key-lists.md`.
+//! [`RowBasis`]. See `journal/decisions/key-lists.md`.
 
 mod basis;
 mod catalog;

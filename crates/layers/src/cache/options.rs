@@ -58,7 +58,7 @@ impl Default for CacheOptions {
 
 impl CacheOptions {
     /// Returns the options for storage that answers within a millisecond, where the bytes of a
-    /// request cost more than its round trip (journal/cold-start.md).
+    /// request cost more than its round trip (journal/decisions/cold-start.md).
     pub fn for_low_latency() -> Self {
         Self {
             block_bytes: 8 << 10,

@@ -1,7 +1,7 @@
 //! The cache of uncompressed pages that are not, or not known to be, those of their volume's head.
 //!
 //! Each entry is a fact about committed history, so nothing invalidates one. A volume whose LSNs
-//! may be used again gets a new id. See `journal/storage-cpu.md`.
+//! may be used again gets a new id. See `journal/decisions/storage-cpu.md`.
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;

@@ -2,7 +2,7 @@
 //!
 //! The node keeps a file with the names of its cached blocks, and fetches those blocks again when it
 //! starts. The file holds no content, so a stale or damaged one costs only requests.
-//! See `journal/cold-start.md`.
+//! See `journal/decisions/cold-start.md`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

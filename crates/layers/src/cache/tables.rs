@@ -7,7 +7,7 @@
 //! - Every page that was written after `start_lsn` has a slot.
 //!
 //! So a slot serves every snapshot from its version on. A page without a slot is the same at the
-//! head as in any snapshot from `start_lsn` on. See `journal/storage-cpu.md`.
+//! head as in any snapshot from `start_lsn` on. See `journal/decisions/storage-cpu.md`.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;

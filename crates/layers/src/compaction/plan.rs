@@ -1,6 +1,6 @@
 //! Selects compaction tasks from manifests alone. No I/O, clock or randomness.
 //!
-//! Three rules, each explained in `journal/layer-compaction.md`:
+//! Three rules, each explained in `journal/decisions/layer-compaction.md`:
 //! - Garbage: merge when the estimated share of unneeded bytes in a volume is too high, or in
 //!   the layers after the base of a volume that is no longer written.
 //! - Tiers: merge several neighbouring layers of similar size.
@@ -274,7 +274,7 @@ fn select_settled_merge(
 
 /// Selects the longest run of layers whose total is several times its largest layer, so that each
 /// rewrite of a byte multiplies the size of its layer by that factor. If there is none and the layers
-/// are too many, selects the run with the highest such factor (`journal/storage-cpu.md`).
+/// are too many, selects the run with the highest such factor (`journal/decisions/storage-cpu.md`).
 fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Range<usize>> {
     /// A merge holds up to 1 MiB of each input.
     const MAX_MERGE_WIDTH: usize = 64;

@@ -1,7 +1,7 @@
 //! A chain: consecutive stored versions of one page, newest first.
 //!
 //! The first is a whole [`CompressedPage`], so the current version of a page needs no decoding.
-//! Each later one is a delta against the one before it. See `journal/layer-deltas.md`.
+//! Each later one is a delta against the one before it. See `journal/decisions/layer-deltas.md`.
 
 use bytes::Bytes;
 use lazypage_core::{CompressedPage, Lsn, PageDelta, PageIndex, PageSize};

@@ -172,7 +172,7 @@ fn goodput_stays_near_capacity_under_overload_and_the_node_recovers() {
     }
 }
 
-/// Expected to fail: see `journal/bug-t1-recovery-at-high-base-load.md`.
+/// Expected to fail: see `journal/bugs/bug-t1-recovery-at-high-base-load.md`.
 #[test]
 #[should_panic(expected = "slow wake")]
 fn node_recovers_at_a_base_load_of_70_percent() {

@@ -3,7 +3,7 @@
 //! A wake's requests arrive during the seconds after its admission, so a limit that opened whenever
 //! the queue was short would admit many times the capacity. Instead, the rate is the recent mean of
 //! the admitted rate, scaled by how far the delay is from its target. While the node is saturated,
-//! that mean is its capacity. `journal/overload.md` explains the constants.
+//! that mean is its capacity. `journal/decisions/overload.md` explains the constants.
 //!
 //! Invariant: no wake is refused unless the delay has exceeded [`TARGET_DELAY`].
 

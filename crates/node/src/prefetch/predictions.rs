@@ -1,6 +1,6 @@
 //! The pages of the reads that a device is only likely to run.
 //!
-//! A device runs few of them, so each is worth only a few pages (journal/read-prediction.md).
+//! A device runs few of them, so each is worth only a few pages (journal/decisions/read-prediction.md).
 
 use lazypage_core::{PageIndex, PageSet, script::Script};
 use lazypage_script::RunOptions;

@@ -4,7 +4,7 @@
 //! and only pages that are in memory. If that does not suffice, or the process dies, the script runs
 //! again in a `worker` of the pool, which is killed at the script's CPU limit, or when the request
 //! ends. Only those limits refuse a script, so its result does not depend on where it ran.
-//! See `journal/sandbox.md`.
+//! See `journal/decisions/sandbox.md`.
 
 mod heap_limit;
 mod inline;

@@ -143,7 +143,7 @@ impl WorkerProcess {
 }
 
 /// Confines this process to half of the processors that the node can use. A low priority is not
-/// enough: a thread that wakes on a busy processor still waits for it (`journal/sandbox.md`).
+/// enough: a thread that wakes on a busy processor still waits for it (`journal/decisions/sandbox.md`).
 #[cfg(target_os = "linux")]
 fn restrict_processors() -> std::io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};

@@ -5,7 +5,7 @@
 //!
 //! A store that started empty may have held one of the only two copies of any object, also outside
 //! its share. So it omits no silent store, and waits until each listed object is in two failure
-//! domains. Only then may the next disk be replaced (`journal/store-readiness.md`).
+//! domains. Only then may the next disk be replaced (`journal/decisions/store-readiness.md`).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -41,7 +41,7 @@ pub struct ClientConfig {
     pub protocol: Protocol,
     /// Adds ML-KEM to the key exchange, against an attacker who records traffic today and has a
     /// quantum computer later. Off by default because it doubles the handshake's datagrams; turn
-    /// it on for data that must stay secret for decades (journal/lossy-links.md).
+    /// it on for data that must stay secret for decades (journal/decisions/lossy-links.md).
     #[serde(default)]
     pub post_quantum: bool,
     /// A result of [`crate::NativeTransport::fetch_hints`] from the last five days, or empty. With

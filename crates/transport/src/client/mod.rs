@@ -50,7 +50,7 @@ pub struct TransportOptions {
     /// How long a handshake may take before another endpoint is tried too, while the round-trip
     /// time is unknown. Zero always races two endpoints. That hides a dead node from a wake with
     /// short replies, but doubles every wake's handshakes and first reply, so use it only if nodes
-    /// have spare CPU and replies are short (journal/dead-nodes.md).
+    /// have spare CPU and replies are short (journal/decisions/dead-nodes.md).
     pub connect_hedge_delay: Duration,
     /// The URL of an HTTP proxy for HTTPS, in place of `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
     pub proxy_url: Option<String>,

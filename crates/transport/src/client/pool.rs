@@ -37,7 +37,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// A connection is closed after one to two of these periods without a call.
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
 /// Added to 9/8 of the known round-trip time to give the delay before a second handshake. It
-/// covers the repair of a lost datagram of the first one (journal/dead-nodes.md).
+/// covers the repair of a lost datagram of the first one (journal/decisions/dead-nodes.md).
 const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(55);
 /// Added to twice the known round-trip time to give the delay before each further one. It is also
 /// the least delay, because a busy node may be slow to answer.

@@ -1,4 +1,4 @@
-//! A request in the first flight of a QUIC connection (journal/first-flight.md).
+//! A request in the first flight of a QUIC connection (journal/decisions/first-flight.md).
 //!
 //! The TLS handshake is a full one. The client adds a transport parameter that holds a random
 //! secret, sealed with HPKE (RFC 9180) to a short-lived key of the cluster. Both sides derive the

@@ -1,6 +1,6 @@
 //! A tokio driver for the `quinn-proto` state machine, shared by clients and servers.
 //!
-//! It replaces quinn's own driver for three reasons (journal/lossy-links.md): a client's first
+//! It replaces quinn's own driver for three reasons (journal/decisions/lossy-links.md): a client's first
 //! request shares the datagram of its second handshake flight; each flight is followed by parity
 //! datagrams; and data that overtakes the end of the handshake is kept, not dropped.
 //!

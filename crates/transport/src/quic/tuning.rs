@@ -1,4 +1,4 @@
-//! QUIC parameters. journal/lossy-links.md has the measurement behind each default.
+//! QUIC parameters. journal/decisions/lossy-links.md has the measurement behind each default.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +40,7 @@ pub struct QuicTuning {
     pub protect_client_hello: bool,
     /// Follows the first three datagrams of a long reply with a parity datagram of their own.
     pub protect_reply_head: bool,
-    /// Sends a connection's first request in its first flight (journal/first-flight.md).
+    /// Sends a connection's first request in its first flight (journal/decisions/first-flight.md).
     pub send_early_request: bool,
     /// Sends a flight of up to three datagrams again after one round trip of silence.
     pub repeat_short_flights: bool,
@@ -61,7 +61,7 @@ pub struct QuicTuning {
     /// three times this.
     pub initial_rtt: Duration,
     /// How long a server with hundreds of active connections collects datagrams and replies, in
-    /// order to handle them together (journal/quic-loop.md).
+    /// order to handle them together (journal/decisions/quic-loop.md).
     pub max_tick: Duration,
 }
 

@@ -1,7 +1,7 @@
 //! The requests of `https.rs` over HTTP/3 (RFC 9114), for browsers.
 //!
 //! It shares the QUIC listener of devices. A browser's wake then saves TCP's round trip, and a lost
-//! reply costs it none (journal/browser-http3.md).
+//! reply costs it none (journal/decisions/browser-http3.md).
 
 use std::io;
 use std::sync::Arc;
