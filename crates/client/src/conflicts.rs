@@ -1,9 +1,8 @@
 //! Conflicts by row and column, and their resolution.
 
+use lazypage_conflict::{ConflictToken, FailedWrites, Resolution, ScratchDatabase, WriteConflict};
 use lazypage_core::{Result, TransactionId, bail, script::Script};
-use lazypage_replica::{
-    ConflictToken, FailedWrites, ReplicaState, Resolution, ScratchDatabase, WriteConflict,
-};
+use lazypage_replica::ReplicaState;
 
 use crate::{Replica, sql::ScratchSessions};
 
@@ -51,7 +50,7 @@ impl Replica {
     /// counts as reported until [`Self::mark_refusals_reported`].
     pub fn list_conflicts_without_delivery(&self) -> Result<Vec<WriteConflict>> {
         let (writes, _) =
-            self.collect_explained_writes(|state| state.collect_failed_writes(None))?;
+            self.collect_explained_writes(|state| FailedWrites::collect_conflicting(state, None))?;
         if writes.list_ids().is_empty() {
             return Ok(Vec::new());
         }
@@ -65,8 +64,9 @@ impl Replica {
     /// they change before the writes reach the server, those are refused again.
     pub fn resolve_conflict(&self, token: &ConflictToken, resolution: &Resolution) -> Result<()> {
         let _writer = self.engine.acquire_writer()?;
-        let (writes, may_precede_refusals) =
-            self.collect_explained_writes(|state| state.collect_failed_writes(Some(token)))?;
+        let (writes, may_precede_refusals) = self.collect_explained_writes(|state| {
+            FailedWrites::collect_conflicting(state, Some(token))
+        })?;
         let resolved = writes.resolve_conflict(
             &mut ScratchSessions::open(self)?,
             token,
@@ -88,7 +88,7 @@ impl Replica {
     ) -> Result<bool> {
         let _writer = self.engine.acquire_writer()?;
         let (writes, _) =
-            self.collect_explained_writes(|state| state.collect_writes_built_on(id))?;
+            self.collect_explained_writes(|state| FailedWrites::collect_built_on(state, id))?;
         let mut database = ScratchSessions::open(self)?;
         let scripts = writes.list_ids().into_iter().map(|id| database.load_script(id));
         let original_scripts = scripts.collect::<Result<Vec<_>>>()?;

@@ -60,6 +60,9 @@ pub use connection::{
 };
 #[cfg(feature = "native")]
 pub use file_store::FileStore;
+pub use lazypage_conflict::{
+    ColumnConflict, ConflictToken, Resolution, RowCause, RowConflict, WriteConflict,
+};
 pub use lazypage_core::{
     Error, ErrorKind, Lsn, Outcome, PageIndex, Result, SnapshotId, TransactionId,
     script::{Conflict, ConflictKind, ReadToken, Rows, Script, Statement, Value},
@@ -67,8 +70,7 @@ pub use lazypage_core::{
     wire::SnapshotInfo,
 };
 pub use lazypage_replica::{
-    ColumnConflict, ConflictToken, DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, Platform,
-    Resolution, RowCause, RowConflict, UploadProgress, WriteConflict, WriteMode,
+    DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, Platform, UploadProgress, WriteMode,
 };
 #[cfg(feature = "native")]
 pub use lazypage_transport::ClientConfig;

@@ -36,7 +36,7 @@ pub(crate) struct Footprint {
 
 /// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid
 /// of a `strict` write is not final: in a later snapshot it may belong to an unrelated row.
-pub(crate) fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i64> {
+pub fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i64> {
     match change.key[..] {
         [(_, Value::Integer(rowid))]
             if change.kind == RowChangeKind::Insert && script.has_provisional_rowids() =>

@@ -9,11 +9,11 @@
 mod backoff;
 mod cache;
 mod claims;
-mod conflict;
 mod dependencies;
 mod device;
 mod entries;
 mod entry;
+mod failed_writes;
 mod fetch;
 mod journal;
 mod ledger;
@@ -27,6 +27,7 @@ mod platform;
 mod read_tokens;
 mod recent_outcomes;
 mod reclaim;
+mod replacement;
 mod reply_size;
 mod retry;
 mod row_origins;
@@ -46,14 +47,12 @@ mod working_set;
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;
-pub use conflict::{
-    ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Groups, Layer, Resolution,
-    ResolvedWrites, RowCause, RowConflict, ScratchDatabase, WriteConflict,
-};
+pub use dependencies::find_native_rowid;
 pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,
 };
 pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode};
+pub use failed_writes::{FailedWrite, is_rowid_known};
 pub use fetch::{
     Fetch, FetchPlanner, MAX_QUERY_PARAMETER_BYTES, MAX_REPLIES_PER_MISS, Miss, ReadAhead,
     ReadPredictor, StartCall, create_prefetch_script, shorten_script, shorten_statement,
@@ -63,6 +62,8 @@ pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;
 pub use platform::Platform;
+pub use replacement::{Replacement, ResolvedWrites};
+pub use retry::find_value_integers;
 pub use state::{ReplicaState, SnapshotHold};
 pub use store::{DeviceFile, DeviceStore, FILE_NAMES};
 pub use sync::SyncAttempt;

@@ -16,10 +16,10 @@ use lazypage_core::{
     script::{ReuseCheck, ScriptAccesses},
     wire::WriteRef,
 };
+pub use void_rowids::find_value_integers;
 use void_rowids::keep_only_insert_expectations;
 pub(crate) use void_rowids::{
-    InsertedRows, VoidRowid, collect_integers, collect_stated_integers, find_value_integers,
-    may_read_table,
+    InsertedRows, VoidRowid, collect_integers, collect_stated_integers, may_read_table,
 };
 
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};

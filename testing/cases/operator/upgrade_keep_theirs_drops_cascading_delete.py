@@ -2,7 +2,7 @@
 cascades. Another device deletes job 1. After the upgrade, the application keeps theirs.
 Expected: the uncontested DELETE commits (W20, P7.2, K268), or the write stays in the outbox.
 Fault: the unchanged note is listed as a `side_effect`, and the resolution drops the DELETE.
-compare_changes in replica/src/conflict/side_effects.rs does not find the cascade among the changes
+compare_changes in conflict/src/side_effects.rs does not find the cascade among the changes
 that 0.2.0 recorded.
 """
 

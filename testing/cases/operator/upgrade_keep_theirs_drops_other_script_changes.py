@@ -3,7 +3,7 @@ note 1. After the upgrade, the write is refused, and the application keeps their
 Expected: the update of note 2, which nobody else changed, commits (W20, P7.2), as it does with
 either release alone. Otherwise the resolution fails, and the write stays in the outbox.
 Fault: note 2 is listed as a `side_effect`, because compare_changes in
-replica/src/conflict/side_effects.rs reads old changes from samples, which such a recording lacks.
+conflict/src/side_effects.rs reads old changes from samples, which such a recording lacks.
 The resolution succeeds, and drops that update. The outbox is empty.
 """
 

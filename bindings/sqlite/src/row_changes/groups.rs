@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lazypage_conflict::Groups;
 use lazypage_core::script::RowRole;
-use lazypage_replica::Groups;
 
 use super::events::{RowKey, StatementRun};
 use super::schema::Schema;

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use lazypage_conflict::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{
     Result, TransactionId, bail,
     script::{ResultExpectation, Rows, Script},
 };
-use lazypage_replica::{ColumnOrigin, Layer, ScratchDatabase, WriteMode};
+use lazypage_replica::WriteMode;
 use lazypage_script::{DirtyPages, Omission, RunMode, RunOptions};
 
 use super::{ReadOptions, read::create_read_options, session::Session};

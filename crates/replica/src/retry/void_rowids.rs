@@ -49,7 +49,7 @@ fn find_integers(text: &str) -> impl Iterator<Item = i64> {
 }
 
 /// Iterates over the integers that `value` is or contains.
-pub(crate) fn find_value_integers(value: &Value) -> impl Iterator<Item = i64> {
+pub fn find_value_integers(value: &Value) -> impl Iterator<Item = i64> {
     let (integer, text) = match value {
         Value::Integer(integer) => (Some(*integer), ""),
         Value::Real(real) => (Some(*real as i64).filter(|_| real.fract() == 0.0), ""),

@@ -6,6 +6,7 @@ use lazypage_core::{
     ErrorKind, Result,
     script::{ChangeSource, ReuseCheck, RowChange, RowChangeKind, Rows, Value},
 };
+use lazypage_replica::find_native_rowid;
 
 use super::{
     Layer, RowCause, RowConflict, compute_cell_hash,
@@ -14,7 +15,6 @@ use super::{
     recording::{Recording, iterate_row_tables},
     replaced_rows::{Refusals, find_rowid},
 };
-use crate::dependencies::find_native_rowid;
 
 /// One row that the statements of a write change themselves, with every cell that they assign.
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind};
 
 use super::Rebase;
-use crate::conflict::{
+use crate::{
     encode_row_key,
     recording::Recording,
     rewrite::{Form, Plan},

@@ -5,54 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazypage_core::script::{
-    AssignedRowid, RowChange, RowChangeKind, Script, Value, write_set::compute_rowid_key,
+    AssignedRowid, RowChange, RowChangeKind, Value, write_set::compute_rowid_key,
 };
+use lazypage_replica::{find_value_integers, is_rowid_known};
 
 use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};
-use crate::retry::{collect_integers, find_value_integers as find_integers, may_read_table};
-
-/// Returns whether an integer of its own `script` that equals the rowid of `insert` may mean its row.
-fn is_rowid_known(insert: &RowChange, script: &Script) -> bool {
-    insert.source.is_primary()
-        || insert.assigned_rowid.is_some_and(|it| compute_rowid_key(it.rowid).is_some())
-        || may_read_table(script, &insert.table)
-}
-
-/// What the later writes of a conflict may use to name a row.
-#[derive(Default)]
-pub(super) struct LaterReferences {
-    integers: BTreeSet<i64>,
-    /// The table and rowid of each row that they change.
-    rows: BTreeSet<(String, i64)>,
-}
-
-impl LaterReferences {
-    /// Adds `script`, which precedes those added so far. Returns its assigned rowids that those or
-    /// its own later statements may name.
-    pub fn add_script(&mut self, script: &Script) -> BTreeSet<i64> {
-        let inserts =
-            || script.write_set.iterate_changes().filter(|it| it.assigned_rowid.is_some());
-        let first_index = inserts().map(|change| change.statement_index as usize).min();
-        let own_integers =
-            first_index.map(|it| collect_integers(script, it + 1)).unwrap_or_default();
-        let find_named_rowid = |change: &RowChange| {
-            let rowid = change.assigned_rowid?.rowid;
-            let is_named = (own_integers.contains(&rowid) && is_rowid_known(change, script))
-                || self.integers.contains(&rowid)
-                || self.rows.contains(&(change.table.clone(), rowid));
-            is_named.then_some(rowid)
-        };
-        let named_rowids = inserts().filter_map(find_named_rowid).collect();
-        self.integers.extend(collect_integers(script, 0));
-        for change in script.write_set.iterate_changes().filter(|it| it.source.is_primary()) {
-            if let ([(_, Value::Integer(rowid))], None) = (&change.key[..], change.assigned_rowid) {
-                self.rows.insert((change.table.clone(), *rowid));
-            }
-            self.integers.extend(change.columns.iter().flat_map(|cell| find_integers(&cell.2)));
-        }
-        named_rowids
-    }
-}
 
 /// The recorded rowids that the rebased inserts have not received.
 #[derive(Default)]
@@ -101,7 +58,8 @@ impl MovedRowids {
 
     /// Only an allocated rowid is too large to occur by chance.
     fn has_unused_rowid(&self, value: &Value) -> bool {
-        find_integers(value).any(|it| self.unused.contains(&it) && compute_rowid_key(it).is_some())
+        find_value_integers(value)
+            .any(|it| self.unused.contains(&it) && compute_rowid_key(it).is_some())
     }
 
     /// The inserts of `run` correspond in order.
@@ -138,9 +96,10 @@ impl MovedRowids {
 
     /// Returns whether `new` has the new rowid of a row whose old one is in `recorded`.
     pub fn explains_value(&self, recorded: &Value, new: &Value) -> bool {
-        let mut moves = find_integers(recorded).filter_map(|it| self.moves.get(&it)).flatten();
-        moves.any(|(_, rowid)| find_integers(new).any(|integer| integer == *rowid))
-            || find_integers(recorded).any(|integer| self.unused.contains(&integer))
+        let mut moves =
+            find_value_integers(recorded).filter_map(|it| self.moves.get(&it)).flatten();
+        moves.any(|(_, rowid)| find_value_integers(new).any(|integer| integer == *rowid))
+            || find_value_integers(recorded).any(|integer| self.unused.contains(&integer))
     }
 
     /// Returns whether `run` merges the recorded `change`, an insert, into another device's row,
@@ -164,7 +123,7 @@ impl MovedRowids {
             .map(|it| &it.1)
             .filter(|_| is_insert && change.assigned_rowid.is_none());
         let mut integers =
-            change.columns.iter().map(|cell| &cell.2).chain(key).flat_map(find_integers);
+            change.columns.iter().map(|cell| &cell.2).chain(key).flat_map(find_value_integers);
         integers
             .any(|integer| self.known_moves.contains(&integer) || self.unused.contains(&integer))
             || self.has_unused_key(change)

@@ -12,6 +12,7 @@ use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, error,
     script::{Script, Value, write_set::sort_keys},
 };
+use lazypage_replica::{FailedWrite, Replacement, WriteMode, find_native_rowid};
 
 use dependent_rows::{build_dependent_rows_error, drop_effects};
 pub(super) use dependent_rows::{has_only_true_deletes, may_skip_triggers};
@@ -25,7 +26,6 @@ use super::{
     derived_values::build_added_updates,
     edits::{EditedRow, has_assigned_key, read_edited_rows, read_row},
     encode_row_key,
-    listing::FailedWrite,
     recording::Recording,
     replaced_rows::Refusals,
     rewrite::Plan,
@@ -33,22 +33,8 @@ use super::{
     transitions::merge_listed_changes,
     verification::{CellHistory, verify_chosen_values, verify_retry, verify_row_identities},
 };
-use crate::{WriteMode, dependencies::find_native_rowid};
 
 const SQLITE_CONSTRAINT: i32 = 19;
-
-/// What replaces one write.
-#[derive(Default)]
-pub(super) enum Replacement {
-    /// The same write, with its expectations.
-    #[default]
-    Retry,
-    /// A recorded script.
-    Script(Box<Script>, WriteMode),
-    /// A script with the resolved values that cannot run. It is cancelled, and so listed again.
-    Failure(Box<Script>, Error),
-    Nothing,
-}
 
 /// The result of the rebase of one write.
 #[derive(Default)]

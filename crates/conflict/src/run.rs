@@ -9,6 +9,7 @@ use lazypage_core::{
         Statement, tokens::tokenize,
     },
 };
+use lazypage_replica::WriteMode;
 
 use super::{
     RowConflict,
@@ -23,7 +24,6 @@ use super::{
     transitions::{Transition, merge_listed_changes},
     vacated_keys::VacatedKeys,
 };
-use crate::WriteMode;
 
 /// In this many runs, only the first statement that needs it is adjusted, because the later ones may
 /// deviate only through that one.

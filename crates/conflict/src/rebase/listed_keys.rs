@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::script::Value;
 
 use super::RebasedWrite;
-use crate::conflict::{RowCause, choice::Choice, edits::EditedRow, encode_row_key};
+use crate::{RowCause, choice::Choice, edits::EditedRow, encode_row_key};
 
 type Key = Vec<(String, Value)>;
 

@@ -6,6 +6,7 @@
 //!
 //! Invariant: a resolution changes no value of another device that its listing has not shown. The
 //! module `verification` enforces it.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod choice;
 mod database;
@@ -33,7 +34,7 @@ use std::{fmt, str::FromStr};
 pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
 pub use listing::{FailedWrites, Groups};
-pub use resolution::{Resolution, ResolvedWrites};
+pub use resolution::Resolution;
 use serde::Serialize;
 
 /// One value that another device has changed.

@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::script::{ConflictKind, ParentExpectation, Parents, Rows, Statement, Value};
+use lazypage_replica::FailedWrite;
 
 use super::{
-    RowCause, RowConflict, choice::Choice, compute_cell_hash, listing::FailedWrite,
-    replaced_rows::Refusals, run::StatementRun, verification::CellHistory,
+    RowCause, RowConflict, choice::Choice, compute_cell_hash, replaced_rows::Refusals,
+    run::StatementRun, verification::CellHistory,
 };
 
 /// Iterates over the rowid and the values of each sampled row of `parent`.

@@ -12,8 +12,9 @@ use lazypage_core::{
         RowidSet, TableRowids, Value, ViewLsn,
     },
 };
+use lazypage_replica::FailedWrite;
 
-use super::{RowCause, RowConflict, choice::Choice, database::Scratch, listing::FailedWrite};
+use super::{RowCause, RowConflict, choice::Choice, database::Scratch};
 
 /// Beyond this many replaced rows of one query's table, a row without a key stands for them.
 const MAX_LISTED_ROW_COUNT: usize = 100;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::script::{RowChange, RowChangeKind, Value};
+use lazypage_replica::FailedWrite;
 
 use super::{
     Resolution, RowCause, RowConflict, compute_cell_hash, encode_row_key,
-    listing::{FailedWrite, Listing},
+    listing::Listing,
     recording::Recording,
     rewrite::is_query,
     transitions::{Transition, merge_listed_changes},

@@ -9,27 +9,24 @@ use lazypage_core::{
         Statement, TokenQuery, write_set::compute_rowid_key,
     },
 };
+use lazypage_replica::{FailedWrite, Replacement, WriteMode};
 
-use super::{Rebase, RebasedWrite, Replacement};
+use super::{Rebase, RebasedWrite};
 use crate::{
-    WriteMode,
-    conflict::{
-        Layer, RowCause, RowConflict, compute_cell_hash,
-        deviations::{Deviation, describe_ignored_insert},
-        edits::find_new_key,
-        encode_row_key,
-        listing::FailedWrite,
-        parents::ParentComparison,
-        reads::compare_results,
-        recording::{Recording, iterate_tables},
-        rewrite::{Form, is_query},
-        rowids::MovedRowids,
-        run::{Planner, StatementRun},
-        side_effects::{Differences, compare_changes},
-        transitions::merge_listed_changes,
-        vacated_keys::VacatedKeys,
-        verification::{CellHistory, ResolvedStatement},
-    },
+    Layer, RowCause, RowConflict, compute_cell_hash,
+    deviations::{Deviation, describe_ignored_insert},
+    edits::find_new_key,
+    encode_row_key,
+    parents::ParentComparison,
+    reads::compare_results,
+    recording::{Recording, iterate_tables},
+    rewrite::{Form, is_query},
+    rowids::MovedRowids,
+    run::{Planner, StatementRun},
+    side_effects::{Differences, compare_changes},
+    transitions::merge_listed_changes,
+    vacated_keys::VacatedKeys,
+    verification::{CellHistory, ResolvedStatement},
 };
 
 fn build_query_script(statement: &Statement, environment: &Script) -> Script {

@@ -6,8 +6,7 @@ use lazypage_core::{
     Error, ErrorKind, Result, TransactionId,
     script::{ResultExpectation, Rows, Script, Statement, Value},
 };
-
-use crate::WriteMode;
+use lazypage_replica::WriteMode;
 
 /// Which state of a [`ScratchDatabase`] a query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,11 +8,9 @@ use lazypage_core::{
     Result,
     script::{Script, Value, tokens::tokenize},
 };
+use lazypage_replica::WriteMode;
 
-use crate::{
-    WriteMode,
-    conflict::{Layer, database::Scratch},
-};
+use crate::{Layer, database::Scratch};
 
 /// The triggers, the unique indexes, and the views that a trigger may read.
 const DEFINITIONS_SQL: &str = "WITH RECURSIVE used(type, tbl_name, sql) AS (

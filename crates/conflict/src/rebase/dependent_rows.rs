@@ -9,19 +9,19 @@ use lazypage_core::{
     Error, Result, error,
     script::{RowChange, RowChangeKind, RowRole, Setting},
 };
+use lazypage_replica::FailedWrite;
 
 use super::column_effects::SchemaEffects;
-use crate::conflict::{
+use crate::{
     Layer, Resolution,
     database::Scratch,
-    listing::FailedWrite,
     recording::Recording,
     rewrite::{Form, Plan},
 };
 
 /// Returns whether the derived script `original` deletes rows, and none of those stands for a change
 /// of a key, which must not cascade as a delete.
-pub(in crate::conflict) fn has_only_true_deletes(original: &Recording) -> bool {
+pub(crate) fn has_only_true_deletes(original: &Recording) -> bool {
     let (script, mut deletes) = (
         &original.script,
         original.iterate_changes().filter(|it| it.kind == RowChangeKind::Delete).peekable(),
@@ -35,10 +35,7 @@ pub(in crate::conflict) fn has_only_true_deletes(original: &Recording) -> bool {
 }
 
 /// Returns whether `recorded` is a derived script without triggers whose cascades may need one.
-pub(in crate::conflict) fn may_skip_triggers(
-    scratch: &mut Scratch,
-    recorded: &Recording,
-) -> Result<bool> {
+pub(crate) fn may_skip_triggers(scratch: &mut Scratch, recorded: &Recording) -> Result<bool> {
     const SQL: &str =
         "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE";
     let settings = recorded.script.settings;

@@ -12,13 +12,13 @@ use lazypage_core::{
     },
     wire::LARGE_PARAMETER_BYTES,
 };
+use lazypage_replica::find_native_rowid;
 
 use super::{
     database::Scratch,
     encode_value,
     pinning::{Syntax, build_bind_statement},
 };
-use crate::dependencies::find_native_rowid;
 
 /// The table name in the expectation of a schema change.
 pub(super) const CATALOG_NAME: &str = "sqlite_schema";
