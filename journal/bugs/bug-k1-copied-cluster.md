@@ -27,7 +27,7 @@ ends O2 and asks the operator exactly what B assumes that they got wrong.
 The same holds for a copy of the *files* of 0.2.0 or 0.1.0, which recorded no directory: A is then the documented upgrade.
 
 A model tester of the change found two more copies that were confirmed: an upgraded one at other addresses while it had no
-claim, and a forced one (`identity/file_copy_is_confirmed_without_activate`). Both now need `cluster activate`.
+claim, and a forced one (`recovery/file_copy_is_confirmed_without_activate`). Both now need `cluster activate`.
 
 **What failed.** Without the exception for moved stores, `gc` failed on a whole data directory that was opened on other
 ports. That exception also accepts images that spell the addresses of the original's stores differently.
@@ -35,8 +35,8 @@ ports. That exception also accepts images that spell the addresses of the origin
 **Cost.** If all nodes get new addresses or new directories at once, on S3 or the same stores, the cluster stores no
 checkpoint and is not ready until `cluster activate` (K253). That includes a restore of all nodes, or a force, from a backup of files.
 
-**Tests.** `known/k01_copy_with_original_peer_addresses`, `known/k01_copy_replaces_stopped_cluster`,
-`known/k01_copy_at_same_addresses`. `known/k01_disk_images_at_same_addresses` shows history B.
+**Tests.** `recovery/k01_copy_with_original_peer_addresses`, `recovery/k01_copy_replaces_stopped_cluster`,
+`recovery/k01_copy_at_same_addresses`. `recovery/k01_disk_images_at_same_addresses` shows history B.
 
 ## Release 0.4.0: deferred deletes
 

@@ -12,5 +12,5 @@ was listed with a `base` that was never committed, or as deleted. Resolving then
 **Fix.** `merge_changes` follows a row across changes of its key, and takes each cell's base from its first change by anything.
 A recording of 0.2.0 lacks the changes of views and triggers, so it can still show the first kind of row.
 
-**Tests.** The cases `known/k10_false_conflict_row_through_view`, `device/changed_key_is_listed_as_deleted_by_them` and
-`connectors/resolution_drops_update_after_key_change`, and `row_is_followed_across_a_change_of_its_key`.
+**Tests.** The cases `conflicts/k10_false_conflict_row_through_view`, `conflicts/changed_key_is_listed_as_deleted_by_them` and
+`conflicts/resolution_drops_update_after_key_change`, and `row_is_followed_across_a_change_of_its_key`.

@@ -18,4 +18,4 @@ It is stored, also from a sync that is cut off, and every exchange is checked ag
 None. The record is durable with the next fsync, not at once.
 
 ## Tests
-In `testing/cases/`: `history/lost_acknowledged_commit_is_not_reported`, `history/cut_sync_of_a_lost_commit_mixes_two_histories`.
+In `testing/cases/`: `outbox/lost_acknowledged_commit_is_not_reported`, `sync/cut_sync_of_a_lost_commit_mixes_two_histories`.

@@ -18,4 +18,4 @@ It fails with `VolumeRecreated`.
 None.
 
 ## Tests
-In `testing/cases/`: `system/open_transaction_commits_to_recreated_volume`.
+In `testing/cases/`: `sync/open_transaction_commits_to_recreated_volume`.

@@ -18,4 +18,4 @@ Nothing is sent behind several writes in flight that end with such an id.
 Less pipelining with supplied ids.
 
 ## Tests
-In `testing/cases/`: `history/writes_commit_out_of_order_behind_a_repeated_id`.
+In `testing/cases/`: `outbox/writes_commit_out_of_order_behind_a_repeated_id`.

@@ -18,4 +18,4 @@ The waiting call claims the write, which hides its refusal from listings and ret
 None.
 
 ## Tests
-In `testing/cases/`: `device/execute_reports_refusal_of_write_that_commits`.
+In `testing/cases/`: `outbox/execute_reports_refusal_of_write_that_commits`.

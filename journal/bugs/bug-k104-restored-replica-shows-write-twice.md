@@ -18,4 +18,4 @@ It looks up every unsent entry that was stored when the replica was opened.
 One round trip per such entry before an early sync.
 
 ## Tests
-In `testing/cases/`: `device/restored_replica_shows_committed_write_twice`.
+In `testing/cases/`: `outbox/restored_replica_shows_committed_write_twice`.

@@ -22,7 +22,7 @@ that it covers, and the closest two of the older half are merged (`row_between_f
 **What remains.** A table keeps 128 ranges (at first 16) and merges older ones. A changed row within a merged range is listed as
 deleted, so it can only keep theirs or be forced. A replaced and an updated row have the same pages, so an exact answer needs a
 record of every reuse in the shard's memory and checkpoints. Treating a merged range as not reused is the attempt that failed
-above. `known/k105_scattered_replaces_list_row_as_deleted` passes, and `known/k105_more_replaces_than_the_history_keeps` fails.
+above. `conflicts/k105_scattered_replaces_list_row_as_deleted` passes, and `conflicts/k105_more_replaces_than_the_history_keeps` fails.
 
-**Tests.** The case `device/unrelated_replace_makes_unresolvable_conflict`, and
+**Tests.** The case `conflicts/unrelated_replace_makes_unresolvable_conflict`, and
 `replaced_parent_is_listed_and_only_keep_mine_accepts_it`.

@@ -18,4 +18,4 @@ See those bugs. Void rowids include indirect changes.
 See those bugs.
 
 ## Tests
-In `testing/cases/`: `siblings/sibling_cases`.
+In `testing/cases/`: `writes/related_inputs_of_fixed_bugs`.

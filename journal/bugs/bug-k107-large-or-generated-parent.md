@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. A note committed under
 
 **Cost.** A device leaves a parent above 16 KiB to the server. One above 8 MiB conflicts with any possible reuse.
 
-**Tests.** `sql/large_parent_replacement_is_missed`, `sql/generated_foreign_key_names_replaced_parent`.
+**Tests.** `rowids/large_parent_replacement_is_missed`, `rowids/generated_foreign_key_names_replaced_parent`.

@@ -12,7 +12,7 @@ any other insert.
 
 **Cost.** About 11 bytes for each slot of a volume, in checkpoint version 3.
 
-**Tests.** `sql/restored_replica_reuses_rowid_undetected`, `reserved_rowid_is_reused_only_if_its_slot_has_passed_it`.
+**Tests.** `rowids/restored_replica_reuses_rowid_undetected`, `reserved_rowid_is_reused_only_if_its_slot_has_passed_it`.
 
 **Review.** A model tester of this fix found that the first commit of each slot counted as a possible reuse
-(`runner/first_insert_of_slot_counts_as_reuse`). That now happens only in a volume that an earlier release has written.
+(`rowids/first_insert_of_slot_counts_as_reuse`). That now happens only in a volume that an earlier release has written.

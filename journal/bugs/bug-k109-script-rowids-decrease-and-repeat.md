@@ -18,4 +18,4 @@ The outcome has the highest rowid of the surplus lane.
 None. A write that was queued before that outcome keeps its reservation.
 
 ## Tests
-In `testing/cases/`: `sql/script_rowids_decrease_and_repeat`.
+In `testing/cases/`: `rowids/script_rowids_decrease_and_repeat`.

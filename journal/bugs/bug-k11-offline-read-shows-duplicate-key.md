@@ -21,14 +21,14 @@ device that hides the row in one of them hides every such insert (L3).
 A queued write visits up to 256 more pages; 16 missing ones count as one. Without that limit, its cost would grow with the table and with the outbox (R15).
 
 ## Attempt
-Without the limit, `known/k11_duplicate_in_large_table` passes. But the CPU time of an offline insert rises from 1.1 to 11 ms with 2,000 resident
+Without the limit, `reads/k11_duplicate_in_large_table` passes. But the CPU time of an offline insert rises from 1.1 to 11 ms with 2,000 resident
 pages, and from 1.2 to 87 ms with 20,000 (development build, 20 inserts each). By reading, queued rows add to that cost, against R15. It was
 not kept, and the tests of R15 were not run on it.
 
 ## Tests
-In `testing/cases/`: `known/k11_offline_read_violates_constraints`, `writes/offline_duplicate_of_resident_row`.
+In `testing/cases/`: `reads/k11_offline_read_violates_constraints`, `reads/offline_duplicate_of_resident_row`.
 
-The search first took two NULLs for duplicates, as a model tester found: `writes/offline_null_key_is_refused_as_duplicate`.
+The search first took two NULLs for duplicates, as a model tester found: `reads/offline_null_key_is_refused_as_duplicate`.
 
 ## Proof that an orphan is no wrong answer
 Let a device queue the insert of a child, and let the parent's leaf be missing. Take two volumes that differ only in that leaf: one has the
@@ -42,4 +42,4 @@ No read contradicts the assumption: a query that finds the parent absent must re
 The exception is a query that reads the parent's keys from another b-tree; its result is still the snapshot plus the queued writes.
 No orphan commits, because the server runs the check (L5). Until then, `assumed_write_count` tells the application that a check is open.
 
-`known/k11_offline_read_violates_constraints` asserts the shown row, the count and the refusal.
+`reads/k11_offline_read_violates_constraints` asserts the shown row, the count and the refusal.

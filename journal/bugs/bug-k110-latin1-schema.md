@@ -11,4 +11,4 @@ compared.
 
 **Cost.** A table whose own name is not UTF-8 can be written only in `strict` mode.
 
-**Tests.** `sql/latin1_schema_reassigns_rowids`, `siblings/latin1_column_is_not_compared`.
+**Tests.** `rowids/latin1_schema_reassigns_rowids`, `writes/latin1_column_is_not_compared`.

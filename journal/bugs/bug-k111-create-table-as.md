@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. A later UPDATE by rowi
 
 **Cost.** An index that changes the order causes a conflict.
 
-**Tests.** `sql/create_table_as_commits_other_rowids`.
+**Tests.** `rowids/create_table_as_commits_other_rowids`.

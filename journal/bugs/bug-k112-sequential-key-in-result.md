@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. Two devices won one cl
 
 **Cost.** None known.
 
-**Tests.** `sql/sequential_key_hides_changed_read`.
+**Tests.** `rowids/sequential_key_hides_changed_read`.

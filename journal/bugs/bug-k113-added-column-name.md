@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. A write based on a cha
 
 **Cost.** Two bytes for each column of a result from several tables.
 
-**Tests.** `sql/added_column_hides_changed_read`.
+**Tests.** `writes/added_column_hides_changed_read`.

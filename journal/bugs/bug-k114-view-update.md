@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. It committed after a w
 
 **Cost.** None known.
 
-**Tests.** `sql/view_update_of_no_row_commits`.
+**Tests.** `writes/view_update_of_no_row_commits`.

@@ -21,4 +21,4 @@ A connection with definitions compiles each such statement once more. A write th
 resident is not examined.
 
 ## Tests
-`connectors/checked_write_ignores_overridden_builtin`, `siblings/read_check_ignores_overridden_builtin`.
+`writes/checked_write_ignores_overridden_builtin`, `writes/read_check_ignores_overridden_builtin`.

@@ -18,4 +18,4 @@ The read transaction restarts on the same view, and is kept until the first writ
 None.
 
 ## Tests
-`connectors/read_transaction_changes_snapshot_after_setting`, `siblings/failed_first_write_changes_read_snapshot`.
+`reads/read_transaction_changes_snapshot_after_setting`, `reads/failed_first_write_changes_read_snapshot`.

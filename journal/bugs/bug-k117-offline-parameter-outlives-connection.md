@@ -19,4 +19,4 @@ them.
 A process cannot mix both kinds of URI on one replica.
 
 ## Tests
-`siblings/closed_offline_connection_keeps_replica_offline`, and `test_attachments.py` of the extension.
+`extension/closed_offline_connection_keeps_replica_offline`, and `test_attachments.py` of the extension.

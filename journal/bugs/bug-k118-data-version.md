@@ -18,4 +18,4 @@ The value was that of whichever pooled connection ran the pragma, and was part o
 It also changes with the connection's own commits.
 
 ## Tests
-`field/data_version_misses_commits`, and `test_data_version.py`.
+`python/data_version_misses_commits`, and `test_data_version.py`.

@@ -20,4 +20,4 @@ replica's data version is the same as before them.
 One dictionary lookup per parameter. After a sync that brought a commit, such a read still conflicts.
 
 ## Tests
-`connectors/dbapi_callbacks_differ_from_sqlite3`.
+`python/dbapi_callbacks_differ_from_sqlite3`.

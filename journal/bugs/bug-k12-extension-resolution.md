@@ -20,7 +20,7 @@ tables.
 Two unrelated new rows with one rowid need `lazypage_retry(id, 1)` if only one of them is renumbered.
 
 ## Tests
-`known/k12_extension_resolution`, and `test_table_that_shares_the_rowids_of_another`.
+`extension/k12_extension_resolution`, and `test_table_that_shares_the_rowids_of_another`.
 
 ## Second fix: reads
 A resolution did not check what the COMMIT had only read. The trace (see K70) now gives each query. What an UPDATE,
@@ -38,7 +38,7 @@ A query between two writes of its tables is compared in the first and the last s
 its own state. Pragmas and SQLite's own tables are not compared. A blob handle has no SQL, and SQLite serves it from its
 own cache, so the VFS does not see it either.
 
-The tests are `known/k12_resolution_commits_on_stale_read` and `test_commit_reads.py`. `known/k12_blob_read_is_not_checked`
+The tests are `extension/k12_resolution_commits_on_stale_read` and `test_commit_reads.py`. `extension/k12_blob_read_is_not_checked`
 shows what remains.
 
 ## Independent check
@@ -57,7 +57,7 @@ Pragmas of the header and the schema, and SQLite's own tables, are compared like
 
 A blob write after BEGIN counts as such a read too. The first version also counted the schema load after BEGIN IMMEDIATE.
 
-The accesses of a stepped cursor hide those of a handle: `known/k12_blob_read_beside_cursor`.
+The accesses of a stepped cursor hide those of a handle: `extension/k12_blob_read_beside_cursor`.
 
 ## Fourth fix: a handle beside a cursor
 `sqlite3_blob_open` runs six or seven instructions, so a progress handler with the interval six sees it. It ignores the handles that FTS and R\*Tree open
@@ -66,4 +66,4 @@ within a step. If the application has replaced that handler, which a query at th
 The handler runs in every query; a tester measured about 25% more CPU within a transaction, in one run. A later version than 3.40 keeps a statement's
 previous row during a step, so a handle that FTS5 or R\*Tree opens after the first row counts too, as that tester saw in 3.54.1. better-sqlite3 omits the callback, and has no blob handles.
 
-The tests are `known/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`. `known/k12_host_without_progress_handler` shows what remains.
+The tests are `extension/k12_blob_read_beside_cursor` and `extension/blob_handle_between_steps`. `extension/k12_host_without_progress_handler` shows what remains.

@@ -12,5 +12,5 @@ passes on its leaderships.
 
 **Cost.** 10 bytes of topology per process start, for the last 16,384 starts.
 
-**Tests.** `consensus/returning_node_fences_itself`, and `returning_store_fences_healthy_node*` in consensus, storage
+**Tests.** `replication/returning_node_fences_itself`, and `returning_store_fences_healthy_node*` in consensus, storage
 and operations.

@@ -14,4 +14,4 @@ existing restart tests caught it.
 
 **Cost.** One fsync every 2 s on an idle node.
 
-**Tests.** `consensus/stalled_disk_and_rolling_restart`.
+**Tests.** `replication/stalled_disk_and_rolling_restart`.

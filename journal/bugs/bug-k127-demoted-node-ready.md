@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A node is unready while one of its groups has no leader.
 
-**Tests.** `consensus/demoted_node_reports_ready`.
+**Tests.** `replication/demoted_node_reports_ready`.

@@ -11,4 +11,4 @@ counts.
 
 **Cost.** None.
 
-**Tests.** `operations/recover_waits_for_a_removed_machine`.
+**Tests.** `replication/recover_waits_for_a_removed_machine`.

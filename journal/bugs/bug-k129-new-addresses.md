@@ -13,5 +13,5 @@ the nodes of its file.
 
 **Cost.** None.
 
-**Tests.** `consensus/node_with_new_address_never_rejoins`, `operations/node_with_a_new_address_never_becomes_ready`,
-`consensus/node_with_outdated_topology_never_rejoins`.
+**Tests.** `replication/node_with_new_address_never_rejoins`, `replication/node_with_a_new_address_never_becomes_ready`,
+`replication/node_with_outdated_topology_never_rejoins`.

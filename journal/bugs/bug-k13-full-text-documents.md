@@ -13,37 +13,37 @@ shadow tables. A write that 0.2.0 recorded keeps the old rule (`Expectation::lay
 
 **Cost.** Those deletes conflict with any other write to their index.
 
-**Tests.** `known/k13_reused_rowid_and_contentless_index`, `sql/external_content_index_loses_update`,
-`siblings/contentless_update_overwrites_reinserted_document`,
-`siblings/drop_of_contentless_table_ignores_new_documents`.
+**Tests.** `rowids/k13_reused_rowid_and_contentless_index`, `writes/external_content_index_loses_update`,
+`writes/contentless_update_overwrites_reinserted_document`,
+`writes/drop_of_contentless_table_ignores_new_documents`.
 
 **Equal rows.** A write reached a new row that had the reused rowid and equal values. A `strict` commit now lists the
 rowids that SQLite's own rule assigned. Those had no row, so a `checked` write from an earlier snapshot that changes or
 references one conflicts, whatever the values. A row that the application stores under an explicit id, as with REPLACE,
 is still compared by value. The cost is two bytes for each table of a commit, and a range if it assigns rowids. Tests:
-`runner/equal_child_of_replaced_parent_is_changed`, `runner/equal_row_with_reassigned_rowid`,
+`rowids/equal_child_of_replaced_parent_is_changed`, `rowids/equal_row_with_reassigned_rowid`,
 `reassigned_rowid_conflicts_although_its_row_is_equal`.
 
 A model tester of this fix found that a conflict omitted the assignments, so a resolution took the row for the same
-(`runner/resolution_changes_reassigned_row`), and that a second reuse erased its whole range
-(`runner/second_reuse_erases_reassignments`). Both are fixed.
+(`conflicts/resolution_changes_reassigned_row`), and that a second reuse erased its whole range
+(`rowids/second_reuse_erases_reassignments`). Both are fixed.
 
 Behind any `strict` write of its device, a write ignored all assignments. It now ignores only those up to the LSN of the last such write
-that assigns a rowid (`runner/equal_row_behind_own_strict_write`). A conflict lists the LSN of each assignment for that.
+that assigns a rowid (`rowids/equal_row_behind_own_strict_write`). A conflict lists the LSN of each assignment for that.
 
 A commit that lists no rowids erased the history. It now keeps it, and counts as a delete of every rowid that a listed commit has assigned. A write
 keeps its assignments across its own VACUUM, and lists up to 8 ranges of them for a table.
 The cost is one range for each table with an assignment. If the extension copies an old database over a volume, an edit of a
-row whose reuse that undoes conflicts. Test: `runner/reassignment_beside_unknown_commit`.
+row whose reuse that undoes conflicts. Test: `rowids/reassignment_beside_unknown_commit`.
 
 **Remaining.**
 
 | Case | Proof or failed attempt |
 | --- | --- |
-| The extension inserts the new row (`known/k13_equal_row_of_extension`) | No general fix: a commit of pages that deletes a row and inserts an equal one has the pages of a commit that left it alone. Refusing every possible reuse would refuse each queued UPDATE after any such commit. Making the extension list its rowids was not attempted. |
+| The extension inserts the new row (`extension/k13_equal_row_of_extension`) | No general fix: a commit of pages that deletes a row and inserts an equal one has the pages of a commit that left it alone. Refusing every possible reuse would refuse each queued UPDATE after any such commit. Making the extension list its rowids was not attempted. |
 | A commit that lists no rowids deletes a row whose rowid no listed commit has assigned | A first version listed every assignment after such a commit. It passed its cases, and was withdrawn by reasoning alone: a write with an older supplied id would conflict on any appended row. |
-| Over 128 later reassignments (`known/k13_more_reassignments_than_the_history_keeps`), or over 8 ranges in a commit | An attempt merged the closest old ranges instead of dropping one. That case passed, but after 136 reassignments an edit of a row that nobody had touched was refused. An exact answer needs a bit for each rowid, so no bounded history has it. |
-| The table is sequential (`known/k13_equal_row_of_sequential_table`) | An attempt listed its numbers as assignments, and let a write ignore those up to its device's last such commit. That case passed, but a single online device's edit of its own new row conflicted (K411), so it was reverted. Taking that bound when the write's view opens was not attempted. |
+| Over 128 later reassignments (`rowids/k13_more_reassignments_than_the_history_keeps`), or over 8 ranges in a commit | An attempt merged the closest old ranges instead of dropping one. That case passed, but after 136 reassignments an edit of a row that nobody had touched was refused. An exact answer needs a bit for each rowid, so no bounded history has it. |
+| The table is sequential (`rowids/k13_equal_row_of_sequential_table`) | An attempt listed its numbers as assignments, and let a write ignore those up to its device's last such commit. That case passed, but a single online device's edit of its own new row conflicted (K411), so it was reverted. Taking that bound when the write's view opens was not attempted. |
 | The new row has an explicit id | An attempt took every listed reuse for a reassignment. It refused an edit after a REPLACE that saved the same row, and the edit of an untouched row too. |
 | An earlier release queued the write | Not examined, and no case shows it. |
 | The assignment precedes the LSN of the device's own `strict` insert, which its snapshot lacks | An attempt ignored a queued `strict` insert if the write did not require it. It had no effect: the edit is blocked with the stale insert, and keeps its bound when that is retried. Changing the bound at the retry was not attempted. |

@@ -19,4 +19,4 @@ history. This shows that some limit must exist. It does not show that 128 KiB fo
 **Cost.** Half of the decoded cache, which is 9.4% of `memory_cache_bytes`. Every replica reads each new layer's metadata.
 
 **Tests.** `storage/commit_and_sync_fail_in_storage_outage_with_cold_cache`,
-`storage/leader_elected_in_storage_outage_cannot_commit`. `known/k131_metadata_above_pin_limit` is expected to fail.
+`storage/leader_elected_in_storage_outage_cannot_commit`. `storage/k131_metadata_above_pin_limit` is expected to fail.

@@ -11,4 +11,4 @@ waits for another.
 
 **Cost.** None known.
 
-**Tests.** `transport/reservation_waits_for_workers`.
+**Tests.** `sandbox/reservation_waits_for_workers`.

@@ -10,5 +10,5 @@ Found by a model tester of consensus. Calls waited for their whole timeout on a 
 
 **Cost.** None known.
 
-**Tests.** `consensus/reservation_waiters_hang_after_leader_change`,
+**Tests.** `replication/reservation_waiters_hang_after_leader_change`,
 `failure_answers_the_waiters_of_tickets_and_refuses_new_ones`.

@@ -11,5 +11,5 @@ write is new.
 
 **Cost.** None known.
 
-**Tests.** `storage/reused_transaction_id_spins_after_outcome_expiry`,
-`history/supplied_id_hangs_after_its_outcome_expired`, `transport/repeated_id_busy_loop`.
+**Tests.** `outbox/reused_transaction_id_spins_after_outcome_expiry`,
+`outbox/supplied_id_hangs_after_its_outcome_expired`, `outbox/repeated_id_busy_loop`.

@@ -13,4 +13,4 @@ queries go to a worker.
 **Cost.** Those queries have no early rows. Short scripts still run in the node's process, so another unchecked loop of
 SQLite would have the same effect.
 
-**Tests.** `transport/json_patch_blocks_node_thread`, `sql/full_text_query_exceeds_cpu_limit_inline`.
+**Tests.** `sandbox/json_patch_blocks_node_thread`, `sandbox/full_text_query_exceeds_cpu_limit_inline`.

@@ -11,4 +11,4 @@ plus eight times its script, which is `LimitExceeded`.
 
 **Cost.** One atomic operation for each allocation of a worker.
 
-**Tests.** `sql/bind_values_exceed_memory_limit`, `only_growth_above_the_limit_aborts_the_process`.
+**Tests.** `sandbox/bind_values_exceed_memory_limit`, `only_growth_above_the_limit_aborts_the_process`.

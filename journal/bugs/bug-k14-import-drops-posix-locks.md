@@ -19,14 +19,14 @@ read lock would need an exclusive lock, and so write access, which an import mus
 an overlay file system.
 
 The first version took that lock through the old descriptor, and a forked process kept it for ever
-(`operator/import_leaves_lock_in_forked_process`). It now uses a new one, which needs `/proc`; on Apple's systems the
+(`import_export/import_leaves_lock_in_forked_process`). It now uses a new one, which needs `/proc`; on Apple's systems the
 remaining window also applies to write locks.
 
-**Tests.** `known/k14_import_drops_posix_locks` and `known/k14_import_drops_lock_of_new_connection`.
+**Tests.** `import_export/k14_import_drops_posix_locks` and `import_export/k14_import_drops_lock_of_new_connection`.
 
 **Second fix.** On Linux a POSIX lock belongs to a descriptor table. The file is now opened, read and closed on a thread that has its
 own, from `close_range` with `CLOSE_RANGE_UNSHARE`. An import therefore reads on one thread; the effect on its speed was not measured.
-`known/k14_lock_taken_before_close` takes a lock within the window. `known/k14_without_close_range` does the same without that call.
+`import_export/k14_lock_taken_before_close` takes a lock within the window. `import_export/k14_without_close_range` does the same without that call.
 
 **Failed attempt.** A copy of `descriptor.rs`, built alone with stubs for the lock calls, kept each descriptor until its file was deleted. With a limit of
 256 descriptors it failed after 251 of 300 files; unchanged, it opened all. A bounded list would only move the window to a later import, and was not tried.

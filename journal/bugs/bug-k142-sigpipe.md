@@ -18,4 +18,4 @@ The client's network threads block it. The host's own threads are unchanged.
 None.
 
 ## Tests
-`system/closed_https_connection_kills_host_with_sigpipe`.
+`transport/closed_https_connection_kills_host_with_sigpipe`.

@@ -19,4 +19,4 @@ suggested, cannot work: SQLite masks it.
 `PRAGMA database_list` shows a name such as `jobs#3`.
 
 ## Tests
-`system/shared_cache_connection_uses_freed_memory`, and `test_attachments.py` of the extension.
+`extension/shared_cache_connection_uses_freed_memory`, and `test_attachments.py` of the extension.

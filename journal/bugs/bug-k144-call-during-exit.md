@@ -18,4 +18,4 @@ Each has a fallback for that state, so the write commits.
 The last error of such a call is not freed.
 
 ## Tests
-`system/call_during_thread_exit_aborts_process`.
+`extension/call_during_thread_exit_aborts_process`.

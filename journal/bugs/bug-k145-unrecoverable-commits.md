@@ -21,4 +21,4 @@ A large online COMMIT runs its rows a second time on the device, and stores them
 a script fails.
 
 ## Tests
-`connectors/extension_commit_cannot_be_recovered`, `system/offline_commit_without_row_changes_blocks_outbox`.
+`extension/extension_commit_cannot_be_recovered`, `extension/offline_commit_without_row_changes_blocks_outbox`.

@@ -18,4 +18,4 @@ One sync with a refused token finally refuses valid queued writes.
 None.
 
 ## Tests
-In `testing/cases/`: `history/refused_token_makes_queued_writes_finally_refused`.
+In `testing/cases/`: `security/refused_token_makes_queued_writes_finally_refused`.

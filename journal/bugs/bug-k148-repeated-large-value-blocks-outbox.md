@@ -18,4 +18,4 @@ A batch, and the writes in flight, are bounded at 32 MiB of values.
 More exchanges for large values.
 
 ## Tests
-In `testing/cases/`: `siblings/repeated_large_value_blocks_outbox`.
+In `testing/cases/`: `outbox/repeated_large_value_blocks_outbox`.

@@ -18,4 +18,4 @@ A statement that is not known to have matched a row becomes optional.
 None.
 
 ## Tests
-In `testing/cases/`: `device/force_fails_for_statement_without_row`.
+In `testing/cases/`: `conflicts/force_fails_for_statement_without_row`.

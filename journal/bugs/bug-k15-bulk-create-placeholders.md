@@ -18,4 +18,4 @@ The INSERT compiler registers the callback, for every way of inserting.
 None.
 
 ## Tests
-`known/k15_django_bulk_create_placeholders`, and the Django project's tests.
+`python/k15_django_bulk_create_placeholders`, and the Django project's tests.

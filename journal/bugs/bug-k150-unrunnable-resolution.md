@@ -13,5 +13,5 @@ failed for any reason was stored in place of the original.
 must make the same changes. A rewritten script is stored only if it fails on the data, by a constraint or a conflict.
 Otherwise the call fails with `InvalidArgument`, and the original stays.
 
-**Tests.** The case `device/resolution_rewrites_write_so_that_it_cannot_run`, and
+**Tests.** The case `conflicts/resolution_rewrites_write_so_that_it_cannot_run`, and
 `statements_after_a_pinned_one_keep_their_bound_values_counters_and_random_numbers`.

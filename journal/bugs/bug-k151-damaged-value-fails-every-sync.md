@@ -18,4 +18,4 @@ It cancels that write with `Corrupt`.
 None.
 
 ## Tests
-In `testing/cases/`: `device/damaged_value_fails_every_sync`.
+In `testing/cases/`: `sync/damaged_value_fails_every_sync`.

@@ -19,4 +19,4 @@ server's head, like a `checked` write with `retry`, because a longer reservation
 Such a write gets reserved rowids and the sandbox's limits. K339 covers one that only a device can run.
 
 ## Tests
-In `testing/cases/`: `system/strict_retry_never_ends_on_slow_link`, `system/strict_retry_without_renewable_reservation`.
+In `testing/cases/`: `writes/strict_retry_never_ends_on_slow_link`, `writes/strict_retry_without_renewable_reservation`.

@@ -18,4 +18,4 @@ If the first head of a stream is older or differs, a sync checks the history.
 One sync after a reconnection to a node that lags.
 
 ## Tests
-In `testing/cases/`: `transport/subscription_silent_after_recreation`, `siblings/subscription_is_silent_after_rollback`.
+In `testing/cases/`: `transport/subscription_silent_after_recreation`, `transport/subscription_is_silent_after_rollback`.

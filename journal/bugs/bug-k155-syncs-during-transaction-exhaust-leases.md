@@ -18,4 +18,4 @@ Only the newest is.
 None.
 
 ## Tests
-In `testing/cases/`: `system/syncs_during_open_transaction_exhaust_leases`.
+In `testing/cases/`: `sync/syncs_during_open_transaction_exhaust_leases`.

@@ -18,4 +18,4 @@ Connections are pooled by the volume's identity.
 None.
 
 ## Tests
-In `testing/cases/`: `system/replica_is_unreadable_after_encoding_change`.
+In `testing/cases/`: `sync/replica_is_unreadable_after_encoding_change`.

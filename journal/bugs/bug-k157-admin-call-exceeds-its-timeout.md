@@ -18,4 +18,4 @@ None starts once an attempt has failed after it.
 None.
 
 ## Tests
-In `testing/cases/`: `known/admin_call_exceeds_timeout`.
+In `testing/cases/`: `transport/admin_call_exceeds_timeout`.

@@ -13,8 +13,8 @@ rebuild passes.
 
 **Cost.** Two scans of each child table. A rebuild whose DROP is a transaction of its own needs `foreign_keys = OFF`.
 
-**Tests.** `known/k16_drop_table_leaves_orphans`, `dropped_table_may_be_replaced_but_leaves_no_new_orphan`.
+**Tests.** `writes/k16_drop_table_leaves_orphans`, `dropped_table_may_be_replaced_but_leaves_no_new_orphan`.
 
 **Review.** A model tester of this fix found orphans under a replacement without a key, or one that was renamed
-afterwards (`runner/replaced_table_leaves_orphans`); both now fail. An offline rebuild also needed the children's pages,
+afterwards (`rowids/replaced_table_leaves_orphans`); both now fail. An offline rebuild also needed the children's pages,
 so only a `strict` write and the server check now.

@@ -28,6 +28,6 @@ unreadable offline. The waiting call now does that. It also found false conflict
 on the device, and after 256 writes on one token.
 
 ## Tests
-`writes_on_one_read_token_have_no_conflict`. In `testing/cases/`: `writes/pinned_query_is_unreadable_after_write_on_token`,
-`writes/write_on_token_conflicts_during_sync`, `writes/token_has_wrong_successor`, `device/writes_on_one_token_conflict_with_each_other`,
-`history/writes_on_one_token_conflict_after_a_page_miss`, `history/background_write_conflicts_with_the_write_that_overtook_it`.
+`writes_on_one_read_token_have_no_conflict`. In `testing/cases/`: `reads/pinned_query_is_unreadable_after_write_on_token`,
+`writes/write_on_token_conflicts_during_sync`, `writes/token_has_wrong_successor`, `writes/writes_on_one_token_conflict_with_each_other`,
+`writes/writes_on_one_token_conflict_after_a_page_miss`, `outbox/background_write_conflicts_with_the_write_that_overtook_it`.

@@ -19,5 +19,5 @@ Protecting only the received ones missed a page that was resident before the pin
 Some other pages stay cached until then. They count towards the cache size, but can exceed a cache of a few MiB.
 
 ## Tests
-In `testing/cases/`: `known/k163_resident_page_of_pin_is_evicted`, `device/pinned_page_is_evicted_after_own_write`,
-`history/pinned_query_is_evicted_after_a_write_moves_the_replica`.
+In `testing/cases/`: `reads/k163_resident_page_of_pin_is_evicted`, `reads/pinned_page_is_evicted_after_own_write`,
+`reads/pinned_query_is_evicted_after_a_write_moves_the_replica`.

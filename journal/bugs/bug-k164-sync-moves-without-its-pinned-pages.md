@@ -18,5 +18,5 @@ Both fail the sync before the move.
 None.
 
 ## Tests
-In `testing/cases/`: `device/going_offline_during_sync_moves_without_pinned_pages`,
-`device/sync_on_full_disk_succeeds_without_pinned_pages`.
+In `testing/cases/`: `reads/going_offline_during_sync_moves_without_pinned_pages`,
+`reads/sync_on_full_disk_succeeds_without_pinned_pages`.

@@ -19,4 +19,4 @@ database's encoding.
 One more lookup for each pinned row and such index, within the same page budget.
 
 ## Tests
-In `testing/cases/`: `device/edit_by_unique_key_makes_pinned_query_unreadable`.
+In `testing/cases/`: `reads/edit_by_unique_key_makes_pinned_query_unreadable`.

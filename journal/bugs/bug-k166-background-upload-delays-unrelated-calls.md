@@ -25,4 +25,4 @@ and ran its earlier statements again. That refused transactions which had commit
 One more round trip for such a write.
 
 ## Tests
-In `testing/cases/`: `device/background_upload_delays_unrelated_calls`. `known/k166_interactive_write_waits_for_upload` is expected to fail.
+In `testing/cases/`: `outbox/background_upload_delays_unrelated_calls`. `outbox/k166_interactive_write_waits_for_upload` is expected to fail.

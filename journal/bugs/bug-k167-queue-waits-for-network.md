@@ -18,4 +18,4 @@ that it blocks writes beside a `retry` write. The old bug is only a delay, so th
 order: it could store the queued write behind a placeholder for the waiting one.
 
 **Tests.** `browser/browser_queue_waits_for_network_after_resume` passes, and `browser/queue_script_waits_for_network` is
-expected to fail. `tabs/preemption_reverses_edits` and `tabs/preemption_blocks_retry_write` guard the next attempt.
+expected to fail. `browser/preemption_reverses_edits` and `browser/preemption_blocks_retry_write` guard the next attempt.

@@ -16,4 +16,4 @@ The same error followed a repeated id, whose outcome is a success although its p
 
 **Cost.** None.
 
-**Tests.** `browser/browser_strict_write_gets_snapshot_not_found`, `writes/strict_write_behind_repeated_id_gets_snapshot_not_found`.
+**Tests.** `browser/browser_strict_write_gets_snapshot_not_found`, `outbox/strict_write_behind_repeated_id_gets_snapshot_not_found`.

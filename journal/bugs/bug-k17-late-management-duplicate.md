@@ -12,4 +12,4 @@ operators' changes count, as P2.5 states.
 
 **Cost.** A refusal needs a commit.
 
-**Tests.** `known/k17_late_duplicate_of_management_request`.
+**Tests.** `transport/k17_late_duplicate_of_management_request`.

@@ -18,4 +18,4 @@ Every form of a fixed offset becomes a modifier of `datetime`.
 None.
 
 ## Tests
-`connectors/django_date_lookup_fails_in_fixed_offset_zone`, and the Django project's tests.
+`python/django_date_lookup_fails_in_fixed_offset_zone`, and the Django project's tests.

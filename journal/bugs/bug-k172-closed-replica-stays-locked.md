@@ -10,7 +10,7 @@ call timed out.
 **Fix.** `close` takes the replica offline, which ends the waits for the network, closes all such objects through one
 type, and waits for the running calls. It fails if a call still runs after 30 s.
 
-**Tests.** `field/closed_replica_stays_locked_during_sync` and `field/closed_replica_stays_locked_by_handles`.
+**Tests.** `python/closed_replica_stays_locked_during_sync` and `python/closed_replica_stays_locked_by_handles`.
 
-Closing the objects in turn waited for one that another's transaction blocked (`field/close_waits_for_blocked_connection`).
-Polling them was then starved by consecutive calls (`field/close_is_starved_by_busy_connection`), which now fail.
+Closing the objects in turn waited for one that another's transaction blocked (`python/close_waits_for_blocked_connection`).
+Polling them was then starved by consecutive calls (`python/close_is_starved_by_busy_connection`), which now fail.

@@ -18,4 +18,4 @@ It shares the client's token and refresher.
 None.
 
 ## Tests
-In `testing/cases/`: `transport/volume_calls_skip_token_refresh`.
+In `testing/cases/`: `security/volume_calls_skip_token_refresh`.

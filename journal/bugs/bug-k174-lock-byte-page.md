@@ -18,4 +18,4 @@ That page number is skipped.
 None.
 
 ## Tests
-`system/unknown_page_is_the_lock_byte_page`.
+`reads/unknown_page_is_the_lock_byte_page`.

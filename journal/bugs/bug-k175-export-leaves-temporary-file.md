@@ -10,4 +10,4 @@ database under a hidden name.
 **Fix.** The export syncs first, and links the file directly under its name. To replace an existing file, Linux needs a
 link and a rename, so a kill between those two calls still leaves the temporary name.
 
-**Tests.** `system/export_leaves_temporary_file`.
+**Tests.** `import_export/export_leaves_temporary_file`.

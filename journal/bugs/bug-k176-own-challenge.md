@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Tests.** `operations/repeated_rebuild_answers_its_own_challenge`.
+**Tests.** `recovery/repeated_rebuild_answers_its_own_challenge`.

@@ -15,9 +15,9 @@ source loses its disk meanwhile, its report is dropped, which equals a loss just
 **Cost.** One more round trip, and the copy, before the election. A restored older disk counts as bad until the copy
 ends, so that is the window in which a second lost disk goes undetected.
 
-**Tests.** `known/k19_restart_then_lost_disk`, `large_entries_are_copied_in_pages_also_from_a_late_peer`.
+**Tests.** `replication/k19_restart_then_lost_disk`, `large_entries_are_copied_in_pages_also_from_a_late_peer`.
 
 **What failed.** The first version stored the bound if the source's log changed during the copy, as by a rollback, and 64
 of 10,000 simulation seeds halted. Starting over instead looped for ever if the source's log ended at its snapshot (seed
 285 of `overlapping-restarts`). Such a log is no longer a source.
-A model tester of the change also found that halt: `followup/older_disk_during_log_copy_halts_shard`.
+A model tester of the change also found that halt: `replication/older_disk_during_log_copy_halts_shard`.

@@ -34,4 +34,4 @@ cannot reach the storage.
 
 **Cost.** Scripts need the flag. An owner that the new nodes reach, but that cannot reach the storage, is no longer noticed.
 
-**Test.** `known/k02_fenced_cluster_acknowledges`, which also asserts the limit. Two cases that varied the probe's result were deleted with it.
+**Test.** `recovery/k02_fenced_cluster_acknowledges`, which also asserts the limit. Two cases that varied the probe's result were deleted with it.

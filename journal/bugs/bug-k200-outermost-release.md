@@ -28,7 +28,7 @@ based on them. They now stay. The case is
 
 A RELEASE that committed a write still ended the reads before its SAVEPOINT. Those now stay until `commit` or `rollback`,
 with the results that they have after that write. So each such RELEASE runs them again, and a loop that reads outside its
-savepoints should call `commit`. The cases are `known/k200_release_of_write_discards_earlier_reads` and
+savepoints should call `commit`. The cases are `extension/k200_release_of_write_discards_earlier_reads` and
 `extension/release_keeps_earlier_reads_without_false_conflict`.
 
 A model tester found that a kept read failed every later write if its table had been dropped, or if it used `random()`.

@@ -13,4 +13,4 @@ in the key of a changed row, are compared as parents (K62).
 
 **Cost.** Such a write also reads those rows.
 
-**Tests.** `core/key_with_reused_rowid_names_another_row`, `rowid_in_a_key_is_followed_to_its_row`.
+**Tests.** `rowids/key_with_reused_rowid_names_another_row`, `rowid_in_a_key_is_followed_to_its_row`.

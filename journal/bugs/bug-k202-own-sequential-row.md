@@ -11,4 +11,4 @@ sequential tables.
 
 **Cost.** None known.
 
-**Tests.** `core/own_sequential_row_replaces_deleted_parent`, `own_sequential_row_does_not_replace_a_deleted_parent`.
+**Tests.** `rowids/own_sequential_row_replaces_deleted_parent`, `own_sequential_row_does_not_replace_a_deleted_parent`.

@@ -11,4 +11,4 @@ Found by a model tester of the core. DROP COLUMN destroyed another device's edit
 
 **Cost.** None known.
 
-**Tests.** `core/drop_ignores_rows_if_generated_column_fails`.
+**Tests.** `writes/drop_ignores_rows_if_generated_column_fails`.

@@ -11,4 +11,4 @@ Found by a model tester of the core. It committed although the row was deleted o
 
 **Cost.** None known.
 
-**Tests.** `core/rtree_assignment_of_same_value_is_not_compared`.
+**Tests.** `writes/rtree_assignment_of_same_value_is_not_compared`.

@@ -12,4 +12,4 @@ assigned.
 
 **Cost.** None known.
 
-**Tests.** `core/added_real_column_causes_false_conflict`.
+**Tests.** `writes/added_real_column_causes_false_conflict`.

@@ -11,4 +11,4 @@ assumed to exist.
 
 **Cost.** None known.
 
-**Tests.** `core/offline_cascade_fails_valid_foreign_key`.
+**Tests.** `writes/offline_cascade_fails_valid_foreign_key`.

@@ -18,4 +18,4 @@ VACUUM. An independent check broke both (`conflicts/keep_mine_changes_row_with_e
 
 **Cost.** Otherwise the resolution fails with `InvalidArgument`, also if the other device only edited that row.
 
-**Test.** The case `clients/keep_mine_changes_other_row_after_rowids_shift`.
+**Test.** The case `conflicts/keep_mine_changes_other_row_after_rowids_shift`.

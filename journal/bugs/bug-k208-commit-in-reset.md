@@ -24,7 +24,7 @@ from a reset in newer versions. A nested statement can, because `sqlite3_expande
 One more round trip for a write with RETURNING outside BEGIN.
 
 ## Tests
-`clients/stale_returning_write_vanishes_without_error`, and `test_unreported_commits.py`.
+`extension/stale_returning_write_vanishes_without_error`, and `test_unreported_commits.py`.
 
 ## Follow-up
 The first fix kept only one statement's SQL if the commit failed before it was queued. That lost a blob write and any
@@ -35,5 +35,5 @@ The SQL is still used if the token has only `submit` access or the rows cannot b
 every statement, from the trace (see K70). `sqlite3_expanded_sql` rounds a REAL, and in better-sqlite3 truncates a text to
 32 bytes, so each such parameter is restored from the changed records. A truncated one that no record has is left without a
 value, so that the write cannot be forced. A REAL that no record has stays rounded. A blob write whose rows cannot be derived
-is listed as refused, without its bytes. The cases are `known/k208_unreported_commit_rounds_real` and
+is listed as refused, without its bytes. The cases are `extension/k208_unreported_commit_rounds_real` and
 `extension/unreported_blob_write_vanishes`.

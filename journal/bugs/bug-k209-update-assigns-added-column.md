@@ -19,4 +19,4 @@ Short records get their defaults, from a query of one of them, before they are c
 One query per such table.
 
 ## Tests
-`clients/extension_assigns_default_of_added_column`, and `test_update_does_not_assign_an_added_column`.
+`extension/extension_assigns_default_of_added_column`, and `test_update_does_not_assign_an_added_column`.

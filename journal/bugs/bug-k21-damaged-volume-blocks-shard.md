@@ -10,4 +10,4 @@ failed.
 **Fix.** A volume whose flush finds a base missing or corrupt refuses writes until a flush succeeds. Checkpoints and
 `gc` continue without its tail.
 
-**Tests.** `known/k21_lost_base_blocks_shard`.
+**Tests.** `storage/k21_lost_base_blocks_shard`.

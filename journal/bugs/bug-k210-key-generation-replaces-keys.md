@@ -11,7 +11,7 @@ token.
 **Fix.** A pair is generated only if both files are absent. The command fails, before it writes `client.toml`, if the
 key list does not accept the new token.
 
-**Tests.** `operator/key_generation_replaces_existing_keys`, `generation_replaces_no_file_whose_partner_is_absent`.
+**Tests.** `security/key_generation_replaces_existing_keys`, `generation_replaces_no_file_whose_partner_is_absent`.
 
 **Independent check.** A model tester showed that the fix stopped `cluster up` after a rotation
-(`stores/local_cluster_does_not_start_after_key_rotation`). That command now keeps its `client.toml`.
+(`security/local_cluster_does_not_start_after_key_rotation`). That command now keeps its `client.toml`.

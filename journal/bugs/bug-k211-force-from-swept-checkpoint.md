@@ -12,4 +12,4 @@ checkpoint exists and an object of its state is missing, it halts and advises a 
 
 **Cost.** One or two listings per forced shard.
 
-**Tests.** `core/force_from_swept_checkpoint_destroys_volumes`.
+**Tests.** `recovery/force_from_swept_checkpoint_destroys_volumes`.

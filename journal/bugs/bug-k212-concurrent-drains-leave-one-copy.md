@@ -10,4 +10,4 @@ acknowledged with one copy.
 **Fix.** A put needs two copies unless the cluster has one store. A drain that finds fewer than two active stores
 activates its store again, and fails.
 
-**Tests.** `operator/concurrent_store_drains_leave_one_copy`.
+**Tests.** `storage/concurrent_store_drains_leave_one_copy`.

@@ -9,4 +9,4 @@ every put failed.
 
 **Fix.** A drain begins only if two other active stores answer.
 
-**Tests.** `operator/store_drain_counts_dead_store_as_remaining`.
+**Tests.** `storage/store_drain_counts_dead_store_as_remaining`.

@@ -9,8 +9,8 @@ committed.
 
 **Fix.** Each volume's settings are read after its export, and its id must be unchanged.
 
-**Tests.** `operator/backup_omits_minimum_user_version_of_exported_schema`.
+**Tests.** `recovery/backup_omits_minimum_user_version_of_exported_schema`.
 
 **Independent check.** A model tester showed that this first fix paired an old schema with a new minimum
-(`stores/backup_pairs_old_schema_with_new_minimum`). The minimum is now read before and after the snapshot, which is
+(`recovery/backup_pairs_old_schema_with_new_minimum`). The minimum is now read before and after the snapshot, which is
 repeated if they differ.

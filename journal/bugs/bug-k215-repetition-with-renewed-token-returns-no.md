@@ -18,4 +18,4 @@ They are `is_truncated`.
 None.
 
 ## Tests
-In `testing/cases/`: `operator/retry_with_renewed_token_returns_no_rows`.
+In `testing/cases/`: `security/retry_with_renewed_token_returns_no_rows`.

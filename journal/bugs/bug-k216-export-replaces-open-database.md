@@ -8,10 +8,10 @@ Found by a model tester of the operator's tools. The file was malformed after th
 
 **Fix.** The export is refused while a connection holds the `-shm` file, and checks again before it replaces the file.
 
-**Tests.** `operator/export_replaces_open_wal_database`.
+**Tests.** `import_export/export_replaces_open_wal_database`.
 
 **Independent check.** A model tester showed that exclusive locking mode has no `-shm` file
-(`stores/export_replaces_wal_database_without_index`). The check now uses the database's own lock. A connection that has
+(`import_export/export_replaces_wal_database_without_index`). The check now uses the database's own lock. A connection that has
 not read yet holds no lock, and cannot be detected.
 A second tester showed that an unlinked database needs the `-shm` lock after all
-(`followup/export_ignores_open_wal_of_deleted_database`), so both are tested.
+(`import_export/export_ignores_open_wal_of_deleted_database`), so both are tested.

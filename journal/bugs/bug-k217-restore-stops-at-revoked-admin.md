@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools. `restore-volumes` imported noth
 
 **Fix.** The script then creates a token with another name.
 
-**Tests.** `operator/restore_stops_at_revoked_administrator`.
+**Tests.** `security/restore_stops_at_revoked_administrator`.
 
 **Independent check.** A model tester showed that the fix replaced a valid token
-(`stores/restore_replaces_valid_token`). The script now creates one only after the revocation has failed.
+(`security/restore_replaces_valid_token`). The script now creates one only after the revocation has failed.

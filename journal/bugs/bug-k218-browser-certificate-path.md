@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools. The manual's example did not st
 
 **Fix.** Both files are resolved too.
 
-**Tests.** `operator/browser_certificate_path_ignores_config_directory`.
+**Tests.** `security/browser_certificate_path_ignores_config_directory`.

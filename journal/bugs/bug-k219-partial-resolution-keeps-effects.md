@@ -20,7 +20,7 @@ marked script keeps all of its changes or none. One from 0.2.0 counts as marked 
 For such a COMMIT, `theirs` and values are refused, and the application discards it or keeps its own rows.
 
 ## Tests
-`clients/extension_keep_theirs_commits_side_effects`, and `test_rows_of_a_cascade_are_kept_or_discarded_together`.
+`extension/extension_keep_theirs_commits_side_effects`, and `test_rows_of_a_cascade_are_kept_or_discarded_together`.
 
 ## Follow-up
 The DELETE of a reused rowid (K73) is listed as a side effect, so `theirs` discarded the whole COMMIT without an error.
@@ -34,8 +34,8 @@ and group in a comment. `theirs` omits a group if it omits all of its causes, an
 
 That does not cover a row of which `theirs` keeps one column and omits another: the trigger would have to run again, and
 SQLite cannot run triggers for one statement of a script only. Nor does it cover a replaced row, a BEFORE trigger of a statement
-with several rows, or effects in a WITHOUT ROWID table. The tests are `known/k219_keep_theirs_is_refused_with_trigger` and
-`test_commit_reads.py`. `known/k219_keep_theirs_of_one_column_is_refused` shows what remains.
+with several rows, or effects in a WITHOUT ROWID table. The tests are `extension/k219_keep_theirs_is_refused_with_trigger` and
+`test_commit_reads.py`. `extension/k219_keep_theirs_of_one_column_is_refused` shows what remains.
 
 ## Third fix
 `rebase/column_effects.rs` finds the columns that no trigger, key or generated column uses. `theirs` and values now apply to those, and

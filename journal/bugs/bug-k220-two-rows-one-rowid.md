@@ -19,5 +19,5 @@ It reads with the queued writes, and rewrites every failed dependent.
 None.
 
 ## Tests
-`clients/extension_renumbers_two_rows_to_one_rowid`, and
+`extension/extension_renumbers_two_rows_to_one_rowid`, and
 `test_commit_with_its_own_conflict_follows_a_second_renumbering`.

@@ -8,4 +8,4 @@ Found by a model tester of the clients. Half of a transaction committed.
 
 **Fix.** Its feature `buffer-redux` keeps the buffer.
 
-**Tests.** `clients/interactive_shell_drops_typed_ahead_lines`.
+**Tests.** `cli/interactive_shell_drops_typed_ahead_lines`.

@@ -18,4 +18,4 @@ A COMMIT fails if a table gains a record with a placeholder.
 An online COMMIT that changes the schema or exceeds 64 MiB has no records to check.
 
 ## Tests
-`clients/extension_commits_placeholder_of_sequential_table`.
+`extension/extension_commits_placeholder_of_sequential_table`.

@@ -18,4 +18,4 @@ A guard compares the table's counter, and the renumbering does too.
 None.
 
 ## Tests
-`clients/extension_recovery_reuses_autoincrement_id`, and `test_later_commits_follow_a_row_that_is_renumbered_twice`.
+`extension/extension_recovery_reuses_autoincrement_id`, and `test_later_commits_follow_a_row_that_is_renumbered_twice`.

@@ -18,4 +18,4 @@ It names the collation of the key's index.
 None.
 
 ## Tests
-`clients/extension_recovery_ignores_key_collation`.
+`extension/extension_recovery_ignores_key_collation`.

@@ -19,4 +19,4 @@ The functions that write check `sqlite3_db_readonly`. Only an assignment of OFF 
 None.
 
 ## Tests
-`clients/extension_script_ignores_connection_state`.
+`extension/extension_script_ignores_connection_state`.

@@ -19,7 +19,7 @@ None.
 
 ## Tests
 `test_an_insert_without_a_rowid_leaves_the_last_rowid_unknown`, and
-`clients/unknown_last_insert_rowid_returns_older_row`.
+`rowids/unknown_last_insert_rowid_returns_older_row`.
 
 ## Follow-up
 The first fix missed an INSERT that runs at the commit, so 0 was stored. The device cannot know whether it sets the

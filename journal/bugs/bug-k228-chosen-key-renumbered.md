@@ -19,14 +19,14 @@ it.
 Each run of a write expands its SQL once. Without the hook (see K70), and for a trigger's row, the old rule applies.
 
 ## Tests
-`clients/extension_renumbers_key_that_application_chose`, and `test_only_a_key_that_is_left_to_sqlite_is_renumbered`.
+`extension/extension_renumbers_key_that_application_chose`, and `test_only_a_key_that_is_left_to_sqlite_is_renumbered`.
 
 ## Follow-up
 The first fix missed a key that an UPDATE assigned. A new rowid that has events, but no INSERT, now counts as supplied.
 The case is `extension/updated_key_is_renumbered`.
 
 The first fix also refused a NULL that `INSERT ... SELECT` read from a column. If the SQL does not show who chooses the key,
-the replay (see K70) now does: `known/k228_selected_null_key_is_not_renumbered`. A row after one that the same transaction
+the replay (see K70) now does: `extension/k228_selected_null_key_is_not_renumbered`. A row after one that the same transaction
 inserted and deleted is now renumbered too.
 
 An earlier rowid that the application binds as the key of a table without a foreign key counts as its choice, as the manual

@@ -19,10 +19,10 @@ If a changed table has a generated column, or an expression or partial index, it
 One query per changed table. SQLite does not tell whether a built-in collation was replaced.
 
 ## Tests
-`clients/extension_recovery_ignores_overridden_builtin`.
+`extension/extension_recovery_ignores_overridden_builtin`.
 
 ## Follow-up
 `PRAGMA case_sensitive_like` also overrides a built-in function.
 
 After it, the first fix failed an offline COMMIT on a table whose partial index uses LIKE. The script now runs with that setting.
-The case is `known/k229_case_sensitive_like_fails_offline_commit`.
+The case is `extension/k229_case_sensitive_like_fails_offline_commit`.

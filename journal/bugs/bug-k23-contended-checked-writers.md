@@ -24,5 +24,5 @@ The node's cores were never idle, so the remaining delay is a lack of CPU. The r
 **Remaining.** A limit in the library was not built. Only the servers refuse a write (P7.3), so by reading each blocked
 write would still cost them a record. `retry_write` and a resolution also queue all blocked writes again at once.
 
-**Test.** `attempts_for_a_backlog_with_conflicts_are_linear_in_its_length`. `known/k23_backlog_is_refused_after_each_conflict`
+**Test.** `attempts_for_a_backlog_with_conflicts_are_linear_in_its_length`. `conflicts/k23_backlog_is_refused_after_each_conflict`
 shows what remains: 40 dependent writes with one conflict each cause 820 recorded refusals.

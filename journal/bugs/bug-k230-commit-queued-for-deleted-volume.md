@@ -18,4 +18,4 @@ Every error that leaves a write in the outbox has `is_queued`.
 None.
 
 ## Tests
-`operator/failed_commit_is_applied_after_undelete`.
+`extension/failed_commit_is_applied_after_undelete`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A row that the other device has deleted keeps its recorded value.
 
-**Test.** The case `clients/conflict_lists_other_rows_value_as_mine`.
+**Test.** The case `conflicts/conflict_lists_other_rows_value_as_mine`.

@@ -11,4 +11,4 @@ ignored in a table with ON CONFLICT IGNORE.
 
 **Fix.** It uses the collations of the primary key's index, and the original statement's clause.
 
-**Test.** The case `clients/keep_mine_rewrites_statement_with_other_semantics`.
+**Test.** The case `conflicts/keep_mine_rewrites_statement_with_other_semantics`.

@@ -10,12 +10,12 @@ Found by a model tester of the core. It returned 4 where the snapshot has 2, and
 
 **Cost.** None known.
 
-**Tests.** `core/schema_version_differs_from_snapshot`.
+**Tests.** `reads/schema_version_differs_from_snapshot`.
 
 **The extension.** It runs in the application's SQLite, which returns the presented cookie. The VFS now remembers which schema
 it presented under each cookie, including those of the connection's own commits, and presents the stored cookie again for the
-same schema: `known/k233_extension_schema_version_exceeds_snapshot`. If a discarded write and another device's commit gave
-one cookie to two schemas, the offset is needed: `known/k233_two_schemas_share_a_version`.
+same schema: `extension/k233_extension_schema_version_exceeds_snapshot`. If a discarded write and another device's commit gave
+one cookie to two schemas, the offset is needed: `extension/k233_two_schemas_share_a_version`.
 
 **A failed attempt.** At the trace event of the pragma, the extension ran a query to make SQLite reload the schema, and then
 presented the stored cookie. The case still read 4 for 3. The likely cause is that the pragma already counts as a reader, so SQLite
@@ -37,4 +37,4 @@ By 2, equal values mean equal schemas. In the known case the connection has read
 for the other device's schema would break that property, so that would be the wrong answer. No other result depends on the value, and
 `convert_to_stored` removes the offset from each commit.
 
-The limit is that values of different connections cannot be compared after a branch. `known/k233_two_schemas_share_a_version` asserts these properties.
+The limit is that values of different connections cannot be compared after a branch. `extension/k233_two_schemas_share_a_version` asserts these properties.

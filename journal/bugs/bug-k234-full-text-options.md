@@ -10,4 +10,4 @@ Found by a model tester of the core. A discarded `rank` option still ordered res
 
 **Cost.** One read of the options after each change.
 
-**Tests.** `core/full_text_settings_outlive_their_snapshot`.
+**Tests.** `reads/full_text_settings_outlive_their_snapshot`.

@@ -11,4 +11,4 @@ Found by a model tester of the core. With a short retention, long `script` write
 
 **Cost.** None known.
 
-**Tests.** `core/long_script_gets_expiry_of_servers_snapshot`.
+**Tests.** `sandbox/long_script_gets_expiry_of_servers_snapshot`.

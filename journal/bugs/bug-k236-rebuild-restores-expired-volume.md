@@ -11,4 +11,4 @@ expired came back when the rebuild was repeated.
 
 **Cost.** None.
 
-**Tests.** `operator/repeated_rebuild_restores_expired_volume`.
+**Tests.** `recovery/repeated_rebuild_restores_expired_volume`.

@@ -12,6 +12,6 @@ vanished or changed another device's row.
 **Fix.** A write whose guard is in the inserted range of an uncommitted earlier write is refused, and cannot be forced.
 
 The first version also refused a second edit of a committed full-text row, since 0.1.0 counted its update as an insert
-(`conflicts/upgrade_refuses_second_edit_of_full_text_row`).
+(`upgrade/upgrade_refuses_second_edit_of_full_text_row`).
 
-**Test.** The case `operator/upgrade_drops_guard_of_predicted_rowid`.
+**Test.** The case `upgrade/upgrade_drops_guard_of_predicted_rowid`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Opening a replica gives each such script the device's zone.
 
-**Test.** The case `operator/upgrade_refuses_local_time_scripts`.
+**Test.** The case `upgrade/upgrade_refuses_local_time_scripts`.

@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools. Opening failed with "would over
 
 **Fix.** A directory with all seven files of 0.1.0, empty but for the indexes, is a replica too.
 
-**Tests.** `operator/upgrade_refuses_unsynced_replica`.
+**Tests.** `upgrade/upgrade_refuses_unsynced_replica`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It returns no rowid unless the record has exactly one table.
 
-**Test.** The case `operator/upgrade_returns_rowid_of_another_table`.
+**Test.** The case `upgrade/upgrade_returns_rowid_of_another_table`.

@@ -12,4 +12,4 @@ checkpoints and revocations. It still deletes nothing until its start is accepte
 
 **Cost.** A copy with the original's addresses could store checkpoints while listings fail.
 
-**Tests.** `core/restart_with_two_dead_stores_stops_checkpoints`.
+**Tests.** `storage/restart_with_two_dead_stores_stops_checkpoints`.

@@ -11,5 +11,5 @@ so large a block, SQLite releases the record, and the insert copies from it anyw
 
 **Cost.** None known.
 
-**Tests.** `conflicts/checked_zeroblob_crashes_nodes`. `crates/script/tests/runner/allocation_failures.rs` also runs a write
+**Tests.** `sandbox/checked_zeroblob_crashes_nodes`. `crates/script/tests/runner/allocation_failures.rs` also runs a write
 that uses the hooks under rising memory limits, until it succeeds.

@@ -24,4 +24,4 @@ An online repetition takes two round trips, or else one fsync.
 Storing no second successor for an id missed a first run that had left the token unchanged, and left the view wrong.
 
 ## Tests
-The cases `known/k248_repeated_id_makes_token_conflict` and `writes/token_has_wrong_successor`, and the `single-writer` workload.
+The cases `outbox/k248_repeated_id_makes_token_conflict` and `writes/token_has_wrong_successor`, and the `single-writer` workload.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** It halts even if that sweep never ran. A rebuild then recovers the newer checkpoint.
 
-**Tests.** `faults/force_accepts_layer_that_repair_deletes`.
+**Tests.** `recovery/force_accepts_layer_that_repair_deletes`.

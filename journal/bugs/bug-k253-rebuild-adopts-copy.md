@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A cluster that has moved as a whole is not ready until `cluster activate` (K1).
 
-**Tests.** `faults/rebuild_recovers_checkpoint_of_stopped_copy`.
+**Tests.** `recovery/rebuild_recovers_checkpoint_of_stopped_copy`.

@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** So do those of any generation that no checkpoint covers. Older volumes are then adopted only with `--allow-damaged`.
 A rebuild stores a checkpoint before its first layer, so an interrupted one is no such damage.
 
-**Tests.** `faults/second_rebuild_ignores_missing_checkpoint`.
+**Tests.** `recovery/second_rebuild_ignores_missing_checkpoint`.

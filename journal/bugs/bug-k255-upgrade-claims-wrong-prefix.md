@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** It claims storage without an owner only if that has a checkpoint of its shard, or if the shard has none.
 
-**Tests.** `identity/upgrade_with_two_wrong_prefixes_fences_cluster`.
+**Tests.** `upgrade/upgrade_with_two_wrong_prefixes_fences_cluster`.

@@ -9,4 +9,4 @@ Found by a model tester of the known issues. A crafted 7 KB replica file took 77
 **Fix.** Every journal is decoded under the limit of one message, plus four blocks of 65,536 pages for each byte of the
 file. Above it the cache is emptied, or the state is `Corrupt`.
 
-**Tests.** `known/k26_journal_page_sets_exhaust_memory`.
+**Tests.** `sandbox/k26_journal_page_sets_exhaust_memory`.

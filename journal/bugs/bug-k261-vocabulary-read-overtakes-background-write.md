@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a write waits for background uploads.
 
-**Tests.** `writes/read_of_fts5vocab_overtakes_background_write`, `writes/read_of_shadow_table_overtakes_background_write`.
+**Tests.** `outbox/read_of_fts5vocab_overtakes_background_write`, `outbox/read_of_shadow_table_overtakes_background_write`.

@@ -13,4 +13,4 @@ committed on another device's row.
 
 **Cost.** A dependent that may read the table and stores the same number by chance can only be discarded. Timestamps are exempt.
 
-**Tests.** `extension/discarded_insert_releases_write_to_other_row`, `conflicts/day_of_month_counts_as_void_rowid`.
+**Tests.** `extension/discarded_insert_releases_write_to_other_row`, `rowids/day_of_month_counts_as_void_rowid`.

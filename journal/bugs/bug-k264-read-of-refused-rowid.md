@@ -13,4 +13,4 @@ by their keys. They belonged to another device's row.
 
 **Cost.** A query that has the same number by chance blocks the write until the refusal is reported.
 
-**Tests.** `writes/read_of_refused_rowid_does_not_block_write`.
+**Tests.** `rowids/read_of_refused_rowid_does_not_block_write`.

@@ -12,7 +12,7 @@ of the members that its file omits, until they announce themselves.
 
 **Cost.** If the metadata group needs a node that has moved, the others need its address in their files.
 
-**Tests.** `faults/partial_copy_reaches_original_machine`.
+**Tests.** `recovery/partial_copy_reaches_original_machine`.
 
 A model tester of the change found that a backup of 0.2.0 lacked the previous addresses. Its membership now stands in for
-them (`identity/partial_copy_of_old_backup_joins_stores`).
+them (`recovery/partial_copy_of_old_backup_joins_stores`).

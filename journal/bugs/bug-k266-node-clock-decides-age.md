@@ -24,5 +24,5 @@ A higher limit would accept a clock that is 8 days ahead, but it would apply a w
 at its queueing and has been corrected since, which P2 permits. Not tried: storing for each volume the latest time of
 queueing among its expired outcomes. That needs no clock, but changes the log's format, and cancellations have no such time.
 
-**Tests.** `storage/node_clock_decides_age_of_undated_write`, and `known/k266_node_clocks_ahead` for what remains. Their
+**Tests.** `outbox/node_clock_decides_age_of_undated_write`, and `outbox/k266_node_clocks_ahead` for what remains. Their
 wall clocks move only when the case moves them, so a slow sync cannot age a write.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A node that is forced at a new address gets further voters only after `cluster activate`.
 
-**Tests.** `faults/force_drill_blocks_later_force`.
+**Tests.** `recovery/force_drill_blocks_later_force`.

@@ -9,7 +9,7 @@ effect, and `theirs` dropped its edit.
 
 **Fix.** Without an expectation, it reads the recorded list of changes.
 
-**Tests.** `operator/upgrade_keep_theirs_drops_other_script_changes`.
+**Tests.** `upgrade/upgrade_keep_theirs_drops_other_script_changes`.
 
-The first version still listed the children of a cascade (`operator/upgrade_keep_theirs_drops_cascading_delete`). Side
+The first version still listed the children of a cascade (`upgrade/upgrade_keep_theirs_drops_cascading_delete`). Side
 effects of such a write are no longer listed.

@@ -14,5 +14,5 @@ was refused again.
 **Failed attempt.** The same rule for later writes let a note with `activity_id = 40` commit on another device's row of `activities`,
 as a model checker showed. The application can read the rowid between two writes, so such an integer cannot be told from a reference.
 
-**Tests.** `conflicts/stale_write_with_trigger_cannot_be_resolved`, `conflicts/trigger_rowid_of_refused_insert_names_other_row`.
-`known/k269_integer_of_later_write_prevents_resolution` is expected to fail.
+**Tests.** `conflicts/stale_write_with_trigger_cannot_be_resolved`, `rowids/trigger_rowid_of_refused_insert_names_other_row`.
+`conflicts/k269_integer_of_later_write_prevents_resolution` is expected to fail.

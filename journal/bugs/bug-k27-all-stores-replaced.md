@@ -11,4 +11,4 @@ with other storage settings does not, since that would connect a copy to its ori
 
 **Cost.** One topology change for each node when the stores change.
 
-**Tests.** `known/k27_all_stores_replaced`.
+**Tests.** `storage/k27_all_stores_replaced`.

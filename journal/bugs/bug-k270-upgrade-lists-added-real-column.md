@@ -10,4 +10,4 @@ Found by a model tester of the operator's tools. An uncontested update was liste
 **Fix.** Loading such a recording applies the column's affinity. That alone still listed the table, because the digests
 differed; a digest of that release now counts only where the samples are incomplete.
 
-**Tests.** `operator/upgrade_lists_added_real_column_as_changed`.
+**Tests.** `upgrade/upgrade_lists_added_real_column_as_changed`.

@@ -11,4 +11,4 @@ recording, so it has no recorded parents to compare.
 **Fix.** A converted write gets all transitions of the zone. Without recorded parents, only a reuse since its snapshot
 conflicts.
 
-**Tests.** `operator/upgrade_refuses_valid_checked_writes`.
+**Tests.** `upgrade/upgrade_refuses_valid_checked_writes`.

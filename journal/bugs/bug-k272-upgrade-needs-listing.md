@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** A cluster that created the first owner record under 0.2.0 claims by that record alone. If it was never forced, its
 topology has every revocation. A rebuilt or forced one still waits, since the two stores may hold the only copies of one.
 
-**Tests.** `identity/upgrade_with_two_dead_stores_halts_cluster`.
+**Tests.** `upgrade/upgrade_with_two_dead_stores_halts_cluster`.

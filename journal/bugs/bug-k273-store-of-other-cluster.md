@@ -12,4 +12,4 @@ without one adopts it, and another is refused. A rebuild keeps it.
 
 **Cost.** 17 bytes per message. A directory that no release since 0.3.0 has used has no id, and is accepted.
 
-**Tests.** `identity/store_disk_of_other_cluster_fences_cluster`, `faults/store_of_earlier_cluster_halts_cluster`.
+**Tests.** `storage/store_disk_of_other_cluster_fences_cluster`, `storage/store_of_earlier_cluster_halts_cluster`.

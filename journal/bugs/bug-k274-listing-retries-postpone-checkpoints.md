@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The attempt has a timeout of 11 s.
 
-**Tests.** `faults/failing_listings_postpone_checkpoints`.
+**Tests.** `storage/failing_listings_postpone_checkpoints`.

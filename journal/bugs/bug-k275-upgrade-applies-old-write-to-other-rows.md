@@ -12,13 +12,13 @@ row.
 An extension COMMIT of 0.2.0 still assigns the defaults of added columns (K209), because its stored SQL does. The
 conflict lists that column with both values.
 
-**Tests.** `operator/upgrade_applies_old_write_to_other_rows`. Its finder's version also failed when `mine` changed a
+**Tests.** `upgrade/upgrade_applies_old_write_to_other_rows`. Its finder's version also failed when `mine` changed a
 listed row.
-`known/k275_old_commit_assigns_added_column` shows the rest.
+`upgrade/k275_old_commit_assigns_added_column` shows the rest.
 
 **Review.** A model tester of that fix showed that it missed a reuse if the history was unknown. Any possible reuse now
 refuses such a write. The cost: after a VACUUM, an extension commit or a DROP TABLE of 0.2.0, it needs a resolution even
-if its parent is the same. Test: `operator/upgrade_misses_replaced_parent_without_history`.
+if its parent is the same. Test: `upgrade/upgrade_misses_replaced_parent_without_history`.
 
 **Proof.** Let the stored SQL assign the default `d` to the added column, which the device saw as `d`.
 

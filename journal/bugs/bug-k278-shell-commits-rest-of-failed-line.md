@@ -9,4 +9,4 @@ credit.
 
 **Fix.** It skips the rest of the line, as `sqlite3` does. The transaction stays open.
 
-**Tests.** `operator/interactive_shell_commits_rest_of_failed_line`.
+**Tests.** `cli/interactive_shell_commits_rest_of_failed_line`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** If a recovery stored its marker but never took effect, and the learner is then lost, a restart needs `cluster force`.
 
-**Tests.** `identity/recover_ignores_lost_replacement`.
+**Tests.** `replication/recover_ignores_lost_replacement`.

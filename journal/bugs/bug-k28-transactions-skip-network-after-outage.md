@@ -18,4 +18,4 @@ A miss in a partial view clears it too.
 The first transaction after an outage can still get `NotResident`.
 
 ## Tests
-In `testing/cases/`: `known/k28_transaction_skips_network`. `browser/suspended_owner_blocks_other_tabs` shows what remains.
+In `testing/cases/`: `sync/k28_transaction_skips_network`. `browser/suspended_owner_blocks_other_tabs` shows what remains.

@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** It confirms the most common endpoint. A node with another must have its challenge answered. A complete copy must also
 have the replica's checkpoint.
 
-**Tests.** `identity/storage_move_confirms_two_servers`.
+**Tests.** `storage/storage_move_confirms_two_servers`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The node that receives the command also confirms its own address and directory, and then those of the others.
 
-**Tests.** `identity/early_activate_has_no_effect`.
+**Tests.** `recovery/early_activate_has_no_effect`.

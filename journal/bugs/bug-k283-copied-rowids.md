@@ -11,6 +11,6 @@ reserved the same rowids, which the volume took for new.
 **Fix.** An imported volume's first slot derives from its id: one of 4,096 values.
 
 **What failed.** Counting each reserved rowid below a deleted, possibly imported one as reused. The history keeps only ranges,
-so plain use gave false conflicts (`writes/late_insert_lists_imported_row_as_deleted`).
+so plain use gave false conflicts (`conflicts/late_insert_lists_imported_row_as_deleted`).
 
-**Tests.** `an_import_starts_at_another_rowid_slot`. `known/k283_copied_rowid_has_own_slot` is expected to fail.
+**Tests.** `an_import_starts_at_another_rowid_slot`. `rowids/k283_copied_rowid_has_own_slot` is expected to fail.

@@ -16,4 +16,4 @@ could not carry the earlier writes.
 **Test.** `write_whose_recording_did_not_fit_the_disk_is_recorded_on_the_earlier_ones`.
 
 **A regression.** The first fix also failed each sync if the recording exceeded the size limit of a script, as a model tester found
-(`writes/oversized_recording_blocks_every_sync`). Such a write is again left to the server.
+(`outbox/oversized_recording_blocks_every_sync`). Such a write is again left to the server.

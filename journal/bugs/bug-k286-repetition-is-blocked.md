@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One round trip before such a refusal of a supplied id.
 
-**Tests.** `writes/repetition_of_committed_id_is_blocked`.
+**Tests.** `outbox/repetition_of_committed_id_is_blocked`.

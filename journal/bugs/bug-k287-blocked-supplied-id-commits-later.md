@@ -13,5 +13,5 @@ That includes one that names a void row (K324).
 
 **Cost.** One round trip.
 
-**Tests.** `writes/id_blocked_by_void_rowid_commits`, and
+**Tests.** `rowids/id_blocked_by_void_rowid_commits`, and
 `supplied_id_that_is_blocked_at_its_submission_is_cancelled` in `crates/replica/tests/replica/outbox.rs`.

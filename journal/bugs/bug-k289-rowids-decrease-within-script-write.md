@@ -21,7 +21,7 @@ One such order must reproduce the snapshot exactly. The order of rows with diffe
 A first version guessed an id's kind from its offset. A model reviewer found that it accepted more: a surplus id before a lower
 one of the same statement, or before a surplus id of an earlier block.
 
-**Tests.** `known/k289_surplus_rowid_exceeds_later_one` asserts the stated order. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order.
+**Tests.** `rowids/k289_surplus_rowid_exceeds_later_one` asserts the stated order. `surplus_rows_sort_after_the_shown_rows_of_their_write` shows the order.
 `surplus_rowid_precedes_only_the_reserved_ones_of_later_statements` and `substitute_rowid_has_the_position_of_its_reserved_one` show the checker's rule.
 
 **Proof that it is no wrong answer.** The commit has the rows that plain SQLite inserts, and each shown row has its shown rowid. Only the id of a row that the

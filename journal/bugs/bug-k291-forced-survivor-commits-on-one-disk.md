@@ -13,5 +13,5 @@ the sole voter must commit the membership change that adds the second.
 
 **Cost.** After a force, writes wait for a second node.
 
-**Tests.** `consensus/forced_survivor_acknowledges_on_one_disk`. `identity/backup_forced_twice_reuses_era` created its volumes on
+**Tests.** `recovery/forced_survivor_acknowledges_on_one_disk`. `recovery/backup_forced_twice_reuses_era` created its volumes on
 the sole voter. It now stores the first force's checkpoint with `gc`, and starts an empty node after the second force.

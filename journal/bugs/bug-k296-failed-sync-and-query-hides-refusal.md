@@ -12,4 +12,4 @@ which never saw the refusal, deleted its row by the shown rowid, and removed ano
 **Fix.** Listing marks nothing. `mark_report_delivered` is a call's last step, and `sync_and_query` takes it only after a successful read.
 Until a later report, the DELETE is blocked.
 
-**Test.** `known/k296_failed_sync_and_query_hides_refusal`.
+**Test.** `outbox/k296_failed_sync_and_query_hides_refusal`.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The shell splits it into lines. A failure still skips the rest of the paste, which would otherwise commit a part of a transaction.
 
-**Test.** `known/k297_shell_drops_pasted_lines`.
+**Test.** `cli/k297_shell_drops_pasted_lines`.
 
 **Review.** A model tester of this fix found that the lines after a failed one, such as a BEGIN, were skipped without a message. The shell now
 names the first of them.

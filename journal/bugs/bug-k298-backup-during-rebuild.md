@@ -16,4 +16,4 @@ shard reads no object, so the list still works in a storage outage.
 **Limit.** Volumes whose checkpoint is lost do not count. The rebuild reports that loss, and nothing could end the refusal.
 `volume list --deleted`, which no backup reads, still lists only what can be undeleted now.
 
-**Test.** `operator/backup_before_rebuild_omits_volumes`.
+**Test.** `recovery/backup_before_rebuild_omits_volumes`.

@@ -19,5 +19,5 @@ new cluster found its storage owned, with nothing to tell the operator why.
 
 **Cost.** About 45 bytes per request. Formats: peer ALPN 3, write-ahead log 2, topology 3.
 
-**Tests.** `known/k03_bootstrap_beside_old_cluster`, `consensus/disk_from_before_rebuild_halts_cluster`,
-`operations/disk_from_before_a_rebuild_destroys_the_shard`, and the tests of `peer_guard.rs`.
+**Tests.** `recovery/k03_bootstrap_beside_old_cluster`, `recovery/disk_from_before_rebuild_halts_cluster`,
+`recovery/disk_from_before_a_rebuild_destroys_the_shard`, and the tests of `peer_guard.rs`.

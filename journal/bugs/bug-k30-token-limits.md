@@ -2,7 +2,7 @@
 
 Status: closed. Deleted values are erased: [erasing-deleted-values.md](../decisions/erasing-deleted-values.md). Triggers are no wrong answer (see the proof). The two limits of first flights are stated in docs/operating/security.md.
 
-Found by the developers. `known/k30_token_limits` shows the first two.
+Found by the developers. `security/k30_token_limits` shows the first two.
 
 | Limit | Why it stays |
 | --- | --- |
@@ -36,4 +36,4 @@ Refusing it would refuse every write to a table with an audit trigger or a full-
 
 The proof does not cover a statement with a conflict clause, which also applies inside its triggers (K435).
 
-`known/k30_token_limits` asserts point 3 for triggers, and that the owner's trigger runs.
+`security/k30_token_limits` asserts point 3 for triggers, and that the owner's trigger runs.

@@ -19,5 +19,5 @@ The report closes the smallest gaps between ranges until 256 remain, so it is a 
 Beyond 256 separate ranges, an existing row in such a gap can be listed as deleted, as in K105.
 
 ## Tests
-`device/keep_mine_after_many_reassignments`. More than 128 reassignments in one table remain a part of K13:
-`known/k13_more_reassignments_than_the_history_keeps`.
+`conflicts/keep_mine_after_many_reassignments`. More than 128 reassignments in one table remain a part of K13:
+`rowids/k13_more_reassignments_than_the_history_keeps`.

@@ -14,4 +14,4 @@ listed, so it stays. A copy with only new addresses replaces all stored ones, so
 **Limit.** A server that restarts with an outdated file still uses the old address, and so does each server if the store
 moves with an empty directory.
 
-**Test.** `stores/machines_move_one_at_a_time`.
+**Test.** `replication/machines_move_one_at_a_time`.

@@ -9,4 +9,4 @@ Found from a model tester's lead. `cluster rebuild --data-dir` asked to move awa
 **Fix.** The bootstrap puts a file `pending-rebuild` in each node's directory, and a successful rebuild deletes it. If all nodes
 have it, they are started as they are. A directory that is moved back lacks it.
 
-**Test.** `operator/local_rebuild_follows_dry_run`.
+**Test.** `recovery/local_rebuild_follows_dry_run`.

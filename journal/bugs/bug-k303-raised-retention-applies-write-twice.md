@@ -15,4 +15,4 @@ shorter of the two applies. This adds a field to the checkpoint. Records that an
 
 **Cost.** For that time after a raise, such writes still become `unknown` as early as they did before it.
 
-**Test.** `known/k303_raised_retention_applies_write_twice`.
+**Test.** `outbox/k303_raised_retention_applies_write_twice`.

@@ -17,4 +17,4 @@ whatever the chunks did. A model tester showed that this aborted a script on sto
 
 **Cost.** At least one more put for each script that changes over 4 MiB. An outage that begins during the staging delays other commits by about 22 s.
 
-**Tests.** `known/k304_large_script_blocks_volume_in_outage`, `known/k304_only_puts_fail`, `known/k304_storage_changes_during_staging`.
+**Tests.** `storage/k304_large_script_blocks_volume_in_outage`, `storage/k304_only_puts_fail`, `storage/k304_storage_changes_during_staging`.

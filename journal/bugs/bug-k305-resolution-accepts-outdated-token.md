@@ -21,4 +21,4 @@ still applied to it and to the writes after it. A write that only stores chosen 
 resolve that conflict before they compare the same final rows.
 
 ## Tests
-`clients/keep_theirs_commits_write_on_outdated_token`, and `later_write_that_read_a_replaced_value_has_its_own_conflict`.
+`conflicts/keep_theirs_commits_write_on_outdated_token`, and `later_write_that_read_a_replaced_value_has_its_own_conflict`.

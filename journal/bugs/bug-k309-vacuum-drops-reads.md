@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `connectors/vacuum_discards_transaction_reads`.
+**Test.** `writes/vacuum_discards_transaction_reads`.

@@ -23,5 +23,5 @@ The application forces the write to get the row. In a `strict` write, an ignored
 takes that rowid, and the conflict lists the latter row.
 
 ## Tests
-`clients/conflict_omits_ignored_insert`, `ignored_insert_of_a_deleted_row_is_listed`,
+`conflicts/conflict_omits_ignored_insert`, `ignored_insert_of_a_deleted_row_is_listed`,
 `insert_whose_query_matches_another_row_is_listed` and `caught_failure_that_no_longer_occurs_is_listed`.

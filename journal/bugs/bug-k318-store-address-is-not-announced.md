@@ -11,4 +11,4 @@ know what a newer one has announced.
 **Fix.** It compares with its own last address. Once per process, it also corrects an announced entry of itself that has
 another address. Once is enough, and keeps two processes with one name from alternating.
 
-**Test.** `stores/store_address_is_not_announced`.
+**Test.** `storage/store_address_is_not_announced`.

@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools, in the fix of K291. `back-up-vo
 
 **Fix.** Names pass, as leases do. Neither changes a volume's content. Such a name is on one disk until a second node joins.
 
-**Test.** `operator/forced_survivor_refuses_backup`.
+**Test.** `recovery/forced_survivor_refuses_backup`.

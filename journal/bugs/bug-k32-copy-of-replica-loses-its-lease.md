@@ -17,4 +17,4 @@ outbox; no answer is wrong.
 A device could release only the leases of its current process, which would protect copies of a closed replica. A phone
 starts a process for most wakes, so that is again the retention of nearly every snapshot.
 
-**Tests.** `known/k32_copied_replica_loses_lease` is expected to fail.
+**Tests.** `sync/k32_copied_replica_loses_lease` is expected to fail.

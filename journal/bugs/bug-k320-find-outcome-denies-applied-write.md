@@ -13,4 +13,4 @@ not in the outbox has no date, so None still covers its expired outcome, as P2.3
 
 **Cost.** None beyond K327's.
 
-**Test.** `operator/find_outcome_denies_applied_write`. The finder's version lost the reply with a timeout of 2 s; this one uses a backup.
+**Test.** `outbox/find_outcome_denies_applied_write`. The finder's version lost the reply with a timeout of 2 s; this one uses a backup.

@@ -14,4 +14,4 @@ LSN 0 keeps that LSN. After a reset, it gets the lower of its old creation LSN a
 
 **Cost.** A field in each outbox entry. After a reset, a write that is older than the records needs a force.
 
-**Test.** `history/retry_of_unknown_write_commits_twice`.
+**Test.** `outbox/retry_of_unknown_write_commits_twice`.

@@ -25,4 +25,4 @@ on share a hash. The replica's state has one more kind of name, `CopiedFragment`
 another device has changed, the next write is refused, whatever it names.
 
 ## Tests
-`writes/random_key_is_drawn_before_its_row`, of whose 22 checks 10 failed before.
+`rowids/random_key_is_drawn_before_its_row`, of whose 22 checks 10 failed before.

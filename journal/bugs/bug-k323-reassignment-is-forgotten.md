@@ -26,4 +26,4 @@ A restore counts as a delete of every assigned rowid, so a later assignment of o
 If a commit inserts a reassigned rowid and deletes rows around it, an edit of that row that was queued before the reassignment conflicts.
 
 ## Tests
-`reassignment_is_forgotten_only_by_its_own_rollback`, `runner/reassignment_is_forgotten`, and `runner/reassignment_beside_unknown_commit`.
+`reassignment_is_forgotten_only_by_its_own_rollback`, `rowids/reassignment_is_forgotten`, and `rowids/reassignment_beside_unknown_commit`.

@@ -14,5 +14,5 @@ reported. If the servers answer that it has committed, those rows are void again
 
 **Cost.** Offline, that refusal comes with the next sync.
 
-**Tests.** `writes/blocked_repetition_of_committed_write`. The offline part of `writes/id_blocked_by_void_rowid_commits` now
+**Tests.** `outbox/blocked_repetition_of_committed_write`. The offline part of `rowids/id_blocked_by_void_rowid_commits` now
 expects `Blocked` from the sync.

@@ -39,5 +39,5 @@ On a restored volume, a new replica's write from before its first sync now needs
   rebuilt from a dump or changed 65,536 times.
 - The replica is a disk image from before the first upload, *and* its clock was ahead past the restore.
 
-**Tests.** `history/undated_write_repeats_after_import`, `known/k325_import_into_another_cluster`,
+**Tests.** `outbox/undated_write_repeats_after_import`, `import_export/k325_import_into_another_cluster`,
 `an_import_to_a_name_that_was_purged_before_a_rebuild_is_a_restore`.

@@ -14,4 +14,4 @@ outcome. A discard outlasts the reset.
 
 **Cost.** One round trip for each such id.
 
-**Test.** `history/lost_refusal_lets_two_retries_commit`.
+**Test.** `outbox/lost_refusal_lets_two_retries_commit`.

@@ -13,4 +13,4 @@ counted as proof.
 
 **Cost.** `WriteBody::CancelUndated` and a field of `FindOutcome` in the protocol.
 
-**Test.** `history/expired_commit_is_listed_as_refused`.
+**Test.** `outbox/expired_commit_is_listed_as_refused`.

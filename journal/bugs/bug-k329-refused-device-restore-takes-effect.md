@@ -10,4 +10,4 @@ storage. After the rebuild, the device was no longer revoked (O13).
 **Fix.** The node first verifies that the storage is its cluster's. `device revoke` keeps the old order, so that a device
 can be locked out at any time.
 
-**Test.** `operator/failed_device_restore_takes_effect`.
+**Test.** `security/failed_device_restore_takes_effect`.

@@ -9,4 +9,4 @@ first command waited forever (O9).
 
 **Fix.** It fails once another command has changed that state, as a store's drain does.
 
-**Test.** `operator/activation_leaves_drain_waiting`.
+**Test.** `recovery/activation_leaves_drain_waiting`.

@@ -25,4 +25,4 @@ be deleted, as the last check of the first case lists.
 gave `SqlError` instead of `Conflict`. It is reverted.
 
 ## Tests
-`extension/delete_with_new_child`. `known/k333_forced_delete_with_new_child` shows what remains.
+`extension/delete_with_new_child`. `extension/k333_forced_delete_with_new_child` shows what remains.

@@ -18,4 +18,4 @@ them is then blocked.
 
 **Not covered.** A write whose outcome the earlier release has already received. Nothing stored says what it showed.
 
-**Test.** `operator/upgrade_shown_key_reaches_other_row`.
+**Test.** `upgrade/upgrade_shown_key_reaches_other_row`.

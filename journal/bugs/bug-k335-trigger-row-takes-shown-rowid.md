@@ -28,5 +28,5 @@ One instruction for each row of an INSERT. The hashes in an outcome have other v
 edited so that a trigger's row gets other values, a write that names that row is refused.
 
 ## Tests
-`writes/trigger_row_takes_shown_rowid`, of whose 8 checks 6 failed before, and `shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin`.
-`writes/trigger_displaces_shown_rowid` covers the surplus id, and `known/k335_trigger_displaces_shown_rowid` the rest.
+`rowids/trigger_row_takes_shown_rowid`, of whose 8 checks 6 failed before, and `shown_rowid_is_confirmed_only_for_a_row_of_the_same_origin`.
+`rowids/trigger_displaces_shown_rowid` covers the surplus id, and `rowids/k335_trigger_displaces_shown_rowid` the rest.

@@ -13,4 +13,4 @@ queueing for reservations.
 
 **Cost.** One more local run of a slow write. Without an `admin` token, such a write commits only when the other writers pause for its upload.
 
-**Test.** `system/slow_strict_retry_refuses_vacuum`.
+**Test.** `writes/slow_strict_retry_refuses_vacuum`.

@@ -7,8 +7,8 @@ repeated, because removed stores were not looked up; it now succeeds. A graceful
 because the reservation ended with its leader; the write now reserves again, up to three times. The snapshot of a killed
 backup is deleted by a later one: at once if it runs on the same system and sees that the process has ended, and otherwise
 after 7 days. Deleting every earlier snapshot was rejected, since that would break a concurrent backup. Case:
-`known/k34_operator_commands`.
+`cli/k34_operator_commands`.
 
 **Rerun of a reserved write.** By reading, each rerun had a new id, so a copy of the replica that held the stale attempt
-could retry it and apply the write twice. All attempts now share one id. `known/k34_operator_commands` runs this path,
+could retry it and apply the write twice. All attempts now share one id. `cli/k34_operator_commands` runs this path,
 but no test shows the double application.

@@ -17,4 +17,4 @@ submitted meanwhile, which could be unreadable too.
 **Second cause.** The stress test then showed that `begin_pages` returned `NotResident` if the sync of a stale page write had failed.
 It now returns the error of that sync (P5.1).
 
-**Tests.** `device/online_read_beside_failing_writes`, `page_transaction_reports_the_failed_sync_of_a_stale_page_write`.
+**Tests.** `reads/online_read_beside_failing_writes`, `page_transaction_reports_the_failed_sync_of_a_stale_page_write`.

@@ -19,4 +19,4 @@ A row that is merged into a deleted one counts as deleted, so the side effect ke
 Such a conflict lists one more row.
 
 ## Tests
-`clients/reinsert_hides_side_effect`.
+`conflicts/reinsert_hides_side_effect`.

@@ -12,4 +12,4 @@ device was restored with its clock, and the write was applied again (B2).
 
 **Cost.** While the nodes' clocks are over 7 days ahead, a new write of that kind ends as `unknown` again.
 
-**Test.** `storage/floor_commit_time_overrides_node_clock`.
+**Test.** `outbox/floor_commit_time_overrides_node_clock`.

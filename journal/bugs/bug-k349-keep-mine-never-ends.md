@@ -18,4 +18,4 @@ That part is undone: the row is listed, and the insert stays ignored. A resoluti
 The application forces the write to get the row.
 
 ## Tests
-`clients/keep_mine_after_ignored_insert`.
+`conflicts/keep_mine_after_ignored_insert`.

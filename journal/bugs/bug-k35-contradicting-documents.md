@@ -9,7 +9,7 @@ disagreed.
 
 **Fix.** Each pair was compared with the code.
 
-**Tests.** `known/k35_documented_sql_behavior` runs X7 to X10. The others have the cases of the bugs that the table
+**Tests.** `writes/k35_documented_sql_behavior` runs X7 to X10. The others have the cases of the bugs that the table
 names, or concern wording only.
 
 | Pair | What is true | Does the product break the stronger statement? |

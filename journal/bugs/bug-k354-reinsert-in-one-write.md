@@ -13,4 +13,4 @@ deleted row for a shown value.
 **Cost.** `theirs` is refused for such a write, because its trigger would overwrite the kept value (W21). Since K384 that is also so in
 `strict` mode, where it used to discard the write.
 
-**Test.** `known/k354_reinsert_in_one_write_hides_side_effect`.
+**Test.** `conflicts/k354_reinsert_in_one_write_hides_side_effect`.

@@ -13,4 +13,4 @@ moved its row. `ListedKeys` also follows a deleted row, and one that takes a lis
 
 **Cost.** None known.
 
-**Tests.** `known/k355_key_change_with_reuse_drops_edits` and `clients/resolution_follows_row_identity`.
+**Tests.** `conflicts/k355_key_change_with_reuse_drops_edits` and `conflicts/resolution_follows_row_identity`.

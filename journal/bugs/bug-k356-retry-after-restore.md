@@ -15,4 +15,4 @@ clock makes it nearly as old as the outcome records, the node dates it to LSN 1.
 **Cost.** The field `Exchange::retry_ages`. Such a write needs a force after 38 days instead of 45. An extension COMMIT of an earlier
 release has no time, and counts as old. One of the two clocks must be wrong by less than 7 days.
 
-**Tests.** `history/retry_of_backup_commits_twice`, `old_retry_is_dated_to_the_first_commit`.
+**Tests.** `outbox/retry_of_backup_commits_twice`, `old_retry_is_dated_to_the_first_commit`.

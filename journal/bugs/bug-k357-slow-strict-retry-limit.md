@@ -12,4 +12,4 @@ Found by a model tester of the fix of K339. After three slow attempts beside ano
 **Cost.** As in K339, the write commits only when the other writers pause. Its result has the derived id. A repetition without `retry` gets the
 recorded refusal, as after any other retry; `find_outcome` gives the commit.
 
-**Test.** `system/slow_strict_retry_exceeds_script_limit`, with a limit that does not depend on the machine's speed.
+**Test.** `writes/slow_strict_retry_exceeds_script_limit`, with a limit that does not depend on the machine's speed.

@@ -22,4 +22,4 @@ A key in a foreign key column is left as it is. It names the parent, which commi
 WITHOUT ROWID table, of a buffered compound SELECT, and of an R*Tree. Each CREATE TABLE AS reads 65 rows back. If it has more, a write by one of its rowids is refused
 after any other commit. The replica's state has one more kind of name, `CreatedRowids`.
 
-**Tests.** `writes/shown_key_of_cursorless_source_moves`, and `crates/script/tests/runner/insert_sources.rs`.
+**Tests.** `rowids/shown_key_of_cursorless_source_moves`, and `crates/script/tests/runner/insert_sources.rs`.

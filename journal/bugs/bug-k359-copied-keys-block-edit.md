@@ -12,4 +12,4 @@ column names them, as for a listed copy.
 
 **Cost.** A recording keeps the hashes of up to 65,536 stored values. The replica's state has one more kind of name, `UnlistedCopies`.
 
-**Test.** `writes/copied_random_keys_block_edit`.
+**Test.** `rowids/copied_random_keys_block_edit`.

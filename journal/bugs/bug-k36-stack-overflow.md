@@ -16,7 +16,7 @@ write is decided.
 **Cost.** A device refuses SQL that needs over 768 KiB of stack (a quarter of a large stack, three quarters of a small
 one).
 
-**Tests.** `sql/nested_expression_aborts_nodes`, `siblings/nested_view_aborts_device`, and 35 further shapes in
+**Tests.** `sandbox/nested_expression_aborts_nodes`, `writes/nested_view_aborts_device`, and 35 further shapes in
 `crates/script/tests/runner/nesting.rs`.
 
 **Rejected.** A limit of a quarter of the stack refused an ordinary expression of 900 terms on a thread of 1 MiB.
@@ -53,8 +53,8 @@ So one volume's highest rate about halves, and is still twice the brief's 400. E
 `endless_scripts_do_not_hold_up_another_volume`.
 
 **Review.** A model tester of this change found three faults, all fixed. The workers' connections took 2.1 GB on four
-cores; each now keeps 32 MiB (`servers/inline_workers_exceed_memory_budget`). A read failed if no process could be
-started; its device now fetches pages on demand (`servers/read_fails_without_inline_worker`). One call of 10 to 50 ms
+cores; each now keeps 32 MiB (`sandbox/inline_workers_exceed_memory_budget`). A read failed if no process could be
+started; its device now fetches pages on demand (`sandbox/read_fails_without_inline_worker`). One call of 10 to 50 ms
 succeeded without a penalty, and slowed other volumes tenfold; such a result is now discarded. Its case passes, but
 compares latencies, and so is not in the suite.
 

@@ -15,4 +15,4 @@ opened `temp`, and the two counters disagree between two statements, a temporary
 
 **Cost.** On such a connection, a cascade, or a statement without an update hook event beside others, also counts. A partial `theirs` is then refused.
 
-**Tests.** `known/k361_own_trace_hides_temporary_trigger`, and `extension/untraced_temporary_trigger` (9 of 12 checks failed before).
+**Tests.** `extension/k361_own_trace_hides_temporary_trigger`, and `extension/untraced_temporary_trigger` (9 of 12 checks failed before).

@@ -14,4 +14,4 @@ which another replica had committed with another rowid.
 
 **Cost.** The rowids that such an unreported write has inserted itself are void too, so each can block one later write.
 
-**Test.** `writes/discard_releases_void_rowid`.
+**Test.** `rowids/discard_releases_void_rowid`.

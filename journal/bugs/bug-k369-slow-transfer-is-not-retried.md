@@ -13,4 +13,4 @@ a failed attempt was uploading, or its node was reporting progress.
 **Cost.** A repetition starts its range again, so only 16 attempts count in this way. On a link that is always cut before a range ends,
 the call fails that much later.
 
-**Test.** `operator/slow_transfer_fails_in_rolling_restart`.
+**Test.** `import_export/slow_transfer_fails_in_rolling_restart`.

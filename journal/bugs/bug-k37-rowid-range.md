@@ -10,4 +10,4 @@ Found by a model tester of the node's front end. A request of 120 bytes grew the
 
 **Cost.** A server records no write with more than 8 million reserved rowids.
 
-**Tests.** `transport/rowid_range_exhausts_memory`, `oversized_rowid_reservation_is_not_recorded`.
+**Tests.** `sandbox/rowid_range_exhausts_memory`, `oversized_rowid_reservation_is_not_recorded`.

@@ -13,4 +13,4 @@ themselves. All columns that a table's definition names twice share one part, wh
 
 **Cost.** Such writes wait for the background write.
 
-**Test.** `device/unlisted_access_overtakes_background_write`, all 8 checks of which fail without the fix.
+**Test.** `outbox/unlisted_access_overtakes_background_write`, all 8 checks of which fail without the fix.

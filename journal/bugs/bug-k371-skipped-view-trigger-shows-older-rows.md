@@ -13,4 +13,4 @@ then committed (L1, P9.2).
 
 **Cost.** Offline, those tables are also unreadable if the guard does fail.
 
-**Test.** `writes/skipped_view_trigger_shows_older_rows`.
+**Test.** `reads/skipped_view_trigger_shows_older_rows`.

@@ -16,7 +16,7 @@ outside the trigger's program, so that table was not among the skipped ones.
 **Cost.** Such a statement also fails offline if the skipped write has no AUTOINCREMENT table. After an `INSERT OR IGNORE` without the content page, every offline
 MATCH on that table gets `NotResident`.
 
-**Test.** `writes/partial_write_shows_wrong_rows`. `known/k372_view_reads_older_sequence`.
+**Test.** `reads/partial_write_shows_wrong_rows`. `rowids/k372_view_reads_older_sequence`.
 
 ## The rest of the class
 The search for the name missed views and triggers. The same search for `dbstat` and `auto_vacuum` refused columns with those names (K406).

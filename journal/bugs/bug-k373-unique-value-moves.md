@@ -11,4 +11,4 @@ a large integer in a NOT NULL column. In 112 resolutions and forces of an exchan
 
 **Cost.** Such a COMMIT is recorded up to three times. With temporary values, a trigger that is created meanwhile leaves only a discard.
 
-**Tests.** `extension/offline_commit_moves_unique_values`. `known/k373_check_rejects_temporary_value` shows what remains.
+**Tests.** `extension/offline_commit_moves_unique_values`. `extension/k373_check_rejects_temporary_value` shows what remains.

@@ -12,4 +12,4 @@ Without the trace, the progress handler interrupts a check that was prepared ear
 **Cost.** Outside the extension, that pragma also fails on a partial view of a volume without `auto_vacuum`. A backup of a partial view still fails, since its pages are no valid database.
 On a partial view, a connection without the trace that has compiled a check runs its queries more slowly: 3.9 s instead of 0.22 s for a join of 600,000 rows, in a development build with 100 cached statements.
 
-**Test.** `extension/partial_view_reports_corruption`, `extension/prepared_check_reports_corruption`. `known/k376_prepared_check_under_own_trace` shows what remains.
+**Test.** `extension/partial_view_reports_corruption`, `extension/prepared_check_reports_corruption`. `extension/k376_prepared_check_under_own_trace` shows what remains.

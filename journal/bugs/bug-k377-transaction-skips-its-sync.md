@@ -11,4 +11,4 @@ In the extension, only a sync that began after the request and has succeeded ser
 
 **Cost.** During an outage, each transaction after `SQLITE_BUSY_SNAPSHOT` fails until the replica syncs or is set offline.
 
-**Test.** `connectors/transaction_skips_its_sync`.
+**Test.** `extension/transaction_skips_its_sync`.

@@ -12,4 +12,4 @@ exemption of large requests; the remaining writes then get `Overloaded`.
 
 **Cost.** Long messages are cut, also on devices.
 
-**Tests.** `transport/error_messages_exceed_memory`, `messages_and_column_names_are_bounded`.
+**Tests.** `sandbox/error_messages_exceed_memory`, `messages_and_column_names_are_bounded`.

@@ -11,4 +11,4 @@ granted new ones until then.
 
 **Cost.** One request to the metadata group for each such shard.
 
-**Test.** `operator/revoked_device_keeps_lease`.
+**Test.** `security/revoked_device_keeps_lease`.

@@ -11,4 +11,4 @@ Found by a model tester of the clients. With `SELECT count(*) FROM visit WHERE o
 **Cost.** Such a pin keeps more pages, within the existing limit. A range of rowids also keeps the pages of the row that ends it. A pinned count of 20,000 rows
 downloads 690 kB instead of 38 kB.
 
-**Tests.** `device/pinned_count_omits_rows`.
+**Tests.** `reads/pinned_count_omits_rows`.

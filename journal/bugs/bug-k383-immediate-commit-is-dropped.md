@@ -17,4 +17,4 @@ and a write of the volume counts also if it was rolled back to a savepoint.
 **Failed attempt.** Count every undecided change as the volume's. The remaining case passed, but four ordinary transactions of
 `extension/immediate_commit_is_dropped` that write only the attached file were refused.
 
-**Tests.** `extension/immediate_commit_is_dropped`. `known/k383_attached_file_and_own_trace` shows what remains.
+**Tests.** `extension/immediate_commit_is_dropped`. `extension/k383_attached_file_and_own_trace` shows what remains.

@@ -20,4 +20,4 @@ COMMIT, and of `INSERT OR ABORT`, by which a resolution keeps a rowid.
 As in `checked` mode, `mine` overwrites the listed row of another device that has computed the same key.
 
 ## Tests
-`clients/resolution_follows_row_identity`.
+`conflicts/resolution_follows_row_identity`.

@@ -19,4 +19,4 @@ If the write that deletes the row also inserts its key, the row is listed as ins
 None known. `mine` is still refused if an earlier write of the conflict changes the old row, which is then listed as deleted (W21).
 
 ## Tests
-`clients/resolution_follows_row_identity`.
+`conflicts/resolution_follows_row_identity`.

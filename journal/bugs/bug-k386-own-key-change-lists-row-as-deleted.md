@@ -10,4 +10,4 @@ write edits that row, and another device has edited another column. The conflict
 from a later one by another device, so it accepts only a row whose values are all unchanged. A fix needs those LSNs in the report, and the
 LSNs of the device's own key changes in the outbox.
 
-**Test.** `known/k386_own_key_change_lists_row_as_deleted`.
+**Test.** `conflicts/k386_own_key_change_lists_row_as_deleted`.

@@ -20,4 +20,4 @@ Such a write gets a second conflict. The first refused write still keeps all its
 read of an omitted value. `discard_write` drops them together.
 
 ## Tests
-`clients/keep_theirs_accepts_read_without_key`.
+`conflicts/keep_theirs_accepts_read_without_key`.

@@ -11,4 +11,4 @@ abandoned that stream after 60 s, although the connection made progress.
 
 **Cost.** Such a chunk stays in the node's memory for longer.
 
-**Test.** `operator/import_fails_on_slow_lossy_link`.
+**Test.** `import_export/import_fails_on_slow_lossy_link`.

@@ -13,5 +13,5 @@ states are also fixed at their source, since a device and a busy volume keep the
 
 **Cost.** Each volume opens its own connection and parses its schema; this was not measured.
 
-**Tests.** `transport/pooled_connection_stays_read_only`, `sql/like_pragma_leaks_to_other_volumes`,
+**Tests.** `sandbox/pooled_connection_stays_read_only`, `sandbox/like_pragma_leaks_to_other_volumes`,
 `crates/script/tests/runner/pool.rs`.

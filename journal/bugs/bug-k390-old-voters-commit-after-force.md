@@ -45,5 +45,5 @@ before it gets a second voter. A voter that never stopped needs no marker to com
 other's commits remain only on its disk; the operator has accepted that with `--accept-data-loss`. Forces of earlier releases have no fork
 point, so every disk from before one waits.
 
-**Tests.** `consensus/old_voters_commit_after_force`, `known/k390_forced_node_never_started`, and `crates/consensus/tests/force.rs`, with
+**Tests.** `recovery/old_voters_commit_after_force`, `recovery/k390_forced_node_never_started`, and `crates/consensus/tests/force.rs`, with
 27 combinations of returning disks.

@@ -14,4 +14,4 @@ within the application's own function, or through a backup between two steps of 
 **Failed attempt.** Count the page accesses between two statements also if a cursor was stepped. An ordinary loop that inserts for each row
 of a cursor then left a false conflict. The backup stayed unnoticed, since it lies between the start and the end of one statement.
 
-**Tests.** `extension/blob_handle_in_function`. `known/k393_untraced_read_within_statement` shows what remains.
+**Tests.** `extension/blob_handle_in_function`. `extension/k393_untraced_read_within_statement` shows what remains.

@@ -14,4 +14,4 @@ cancelled the first when it failed there. That blocks each later write whose acc
 
 **Cost.** One compilation and one journal record for each such write.
 
-**Test.** `writes/local_failure_blocks_other_table`. `known/k394_schema_change_blocks_other_table` is expected to fail.
+**Test.** `outbox/local_failure_blocks_other_table`. `outbox/k394_schema_change_blocks_other_table` is expected to fail.

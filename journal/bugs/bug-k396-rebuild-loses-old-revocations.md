@@ -19,4 +19,4 @@ those records before its owner record, so an interrupted rebuild loses none.
 
 **Cost.** A cluster that went from 0.1.0 to 0.3.0, and is lost before it has run this release, is asked for the list too.
 
-**Test.** `operator/rebuild_of_first_release_loses_revocations`.
+**Test.** `upgrade/rebuild_of_first_release_loses_revocations`.

@@ -19,4 +19,4 @@ A key that equals a rowid which SQLite assigned in that write, or in an earlier 
 An explicit key that equals such a rowid by chance is listed as before K384.
 
 ## Tests
-`clients/mine_overwrites_child_of_other_parent`.
+`conflicts/mine_overwrites_child_of_other_parent`.

@@ -11,4 +11,4 @@ a queued edit, and `mine` failed. So did a reuse that the extension undid.
 
 **Remaining.** The extension's commit lists no insert, so the server cannot tell the undo from a commit that left an equal new row in place. That fix of K13 stays, since its bug changed a wrong row.
 
-**Tests.** `runner/unknown_commit_causes_false_reassignment`. `known/k398_extension_undoes_reassignment` shows what remains.
+**Tests.** `rowids/unknown_commit_causes_false_reassignment`. `extension/k398_extension_undoes_reassignment` shows what remains.

@@ -11,4 +11,4 @@ one's rowid failed with `Blocked` (W14).
 
 **Fix.** That excludes a write that was queued until its requirement failed. One that holds void rows is cancelled from its submission on.
 
-**Test.** `writes/discard_blocks_edit_of_new_row`.
+**Test.** `outbox/discard_blocks_edit_of_new_row`.

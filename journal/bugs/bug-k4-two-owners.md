@@ -13,4 +13,4 @@ claim with that number. Of two such clusters at least one sees the other. A clai
 
 **Cost.** One put and two listings per node at the bootstrap.
 
-**Tests.** `known/k04_two_owners_on_stores`, `known/k04_two_owners_without_conditional_put`.
+**Tests.** `recovery/k04_two_owners_on_stores`, `recovery/k04_two_owners_without_conditional_put`.

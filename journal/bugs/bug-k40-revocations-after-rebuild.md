@@ -13,4 +13,4 @@ status` and
 
 **Cost.** The first start after a bootstrap, an upgrade or a force serves only once object storage can be listed.
 
-**Tests.** `operations/rebuilt_cluster_accepts_revoked_device_after_restart`.
+**Tests.** `security/rebuilt_cluster_accepts_revoked_device_after_restart`.

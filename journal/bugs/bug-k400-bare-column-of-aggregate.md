@@ -11,4 +11,4 @@ commits on the other row.
 
 **Cost.** If such a row has other values on the server, a write that names it is refused.
 
-**Tests.** `writes/shown_key_of_aggregate_source_moves`, `row_of_a_select_is_identified_by_its_source_or_its_values`.
+**Tests.** `rowids/shown_key_of_aggregate_source_moves`, `row_of_a_select_is_identified_by_its_source_or_its_values`.

@@ -8,4 +8,4 @@ Found by a model tester of the fix of K13. One `strict` write with both statemen
 
 **Fix.** Such a write lists the table's name, also after its VACUUM. Only a restore lists none.
 
-**Test.** `runner/reassignment_beside_unknown_commit`.
+**Test.** `rowids/reassignment_beside_unknown_commit`.

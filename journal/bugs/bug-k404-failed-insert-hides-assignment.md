@@ -11,4 +11,4 @@ was acknowledged and dropped, because an INSERT into a temporary table had faile
 
 **Cost.** Its profile callback replaces a deprecated `sqlite3_trace` on more connections. A write that ROLLBACK TO has undone still counts there.
 
-**Test.** `known/k404_failed_insert_hides_assignment`.
+**Test.** `extension/k404_failed_insert_hides_assignment`.

@@ -8,4 +8,4 @@ Found by a model tester of the fix of K383, which caused it. A transaction that 
 
 **Fix.** Only the statements before COMMIT decide. The refusal after a trigger stays, because it prevents a dropped COMMIT.
 
-**Tests.** `extension/immediate_commit_is_dropped`. `known/k405_temporary_trigger_counts_as_write` shows what remains.
+**Tests.** `extension/immediate_commit_is_dropped`. `extension/k405_temporary_trigger_counts_as_write` shows what remains.

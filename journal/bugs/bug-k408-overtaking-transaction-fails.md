@@ -9,4 +9,4 @@ or if any other device committed during the upload (W1, C12).
 
 **Fix.** That commit is reverted.
 
-**Test.** `device/overtaking_transaction_fails`.
+**Test.** `outbox/overtaking_transaction_fails`.

@@ -9,4 +9,4 @@ halted the cluster, and `cluster recover` failed.
 
 **Fix.** It is excused if the marker of a replacement is known to be absent. The halt until `cluster recover` remains as the cost of K390.
 
-**Test.** `consensus/abandoned_force_blocks_recovery`.
+**Test.** `recovery/abandoned_force_blocks_recovery`.

@@ -14,6 +14,6 @@ mode.
 
 **Cost.** A key list that stays unreadable stops its node's service.
 
-**Tests.** `system/removed_issuer_stays_valid_in_deployed_key_directory`, `rotation_keeps_the_modes_of_the_files`, and
+**Tests.** `security/removed_issuer_stays_valid_in_deployed_key_directory`, `rotation_keeps_the_modes_of_the_files`, and
 the end of `reloaded_audience_applies_to_cached_tokens_and_an_invalid_file_changes_nothing`, which caught that the first
 attempt checked only readiness.

@@ -10,6 +10,6 @@ can drop the committed insert from the outbox after the edit has run on the olde
 
 **Fix.** That fix is reverted.
 
-**Cost.** K13 applies to sequential tables again (`known/k13_equal_row_of_sequential_table`).
+**Cost.** K13 applies to sequential tables again (`rowids/k13_equal_row_of_sequential_table`).
 
-**Test.** `runner/own_sequential_number_conflicts`.
+**Test.** `rowids/own_sequential_number_conflicts`.

@@ -11,5 +11,5 @@ reached an equal new row that had its row's rowid.
 
 **Remaining.** The history belongs to a name, and does not follow a rename. That was so before the fix of K398 too.
 
-**Tests.** `runner/undone_rename_forgets_reassignment`. `runner/unknown_commit_causes_false_reassignment` checks that a rollback keeps an earlier rename.
-`known/k412_table_is_renamed_back` shows what remains.
+**Tests.** `rowids/undone_rename_forgets_reassignment`. `rowids/unknown_commit_causes_false_reassignment` checks that a rollback keeps an earlier rename.
+`rowids/k412_table_is_renamed_back` shows what remains.

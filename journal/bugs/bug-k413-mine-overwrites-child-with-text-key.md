@@ -26,5 +26,5 @@ The check finds a rowid as a number, or as decimal digits in text. It does not f
 `'job:' || (last_insert_rowid() + 1000)`. That needs a comparison with an unpinned run.
 
 ## Tests
-`clients/mine_overwrites_child_with_text_key`: 7 of its 10 checks failed before. `known/k413_mine_overwrites_child_with_encoded_key` shows the
+`conflicts/mine_overwrites_child_with_text_key`: 7 of its 10 checks failed before. `conflicts/k413_mine_overwrites_child_with_encoded_key` shows the
 remainder.

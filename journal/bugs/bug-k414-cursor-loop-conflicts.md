@@ -7,4 +7,4 @@ DISTINCT, GROUP BY, a view, a subquery or a CTE, another device's insert into an
 
 **Cause.** That fix cannot check such a cursor without the missing pages, so any commit conflicts. It is kept, since K403 committed wrong data.
 
-**Test.** `known/k414_cursor_loop_conflicts_with_other_table` is expected to fail.
+**Test.** `extension/k414_cursor_loop_conflicts_with_other_table` is expected to fail.

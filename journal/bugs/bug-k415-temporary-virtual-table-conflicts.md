@@ -6,4 +6,4 @@ Found by a model tester of the fix of K393. An offline COMMIT that used a tempor
 
 **Cause.** By reading: that fix takes the table's blob handle for the application's, because it looks for virtual tables only in the volume. It is kept, since K393 committed wrong data.
 
-**Test.** `known/k415_temporary_virtual_table_conflicts` is expected to fail.
+**Test.** `extension/k415_temporary_virtual_table_conflicts` is expected to fail.

@@ -17,4 +17,4 @@ other two committed. Its resolution then failed too, because its table no longer
 
 **Cost.** A refused write blocks a later rename of its table, even if no write after the rename uses its rows.
 
-**Test.** `losses/rename_hides_dependency`.
+**Test.** `outbox/rename_hides_dependency`.

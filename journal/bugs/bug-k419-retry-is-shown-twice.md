@@ -22,4 +22,4 @@ outcome lookups on the node. Neither was timed.
 **Limit.** A directory that is copied while its replica is open can share a write that the original has in flight. The original
 does not list that write until it has received the refusal.
 
-**Test.** `losses/repeated_retry_is_shown_twice`.
+**Test.** `outbox/repeated_retry_is_shown_twice`.

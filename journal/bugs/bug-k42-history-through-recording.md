@@ -12,4 +12,4 @@ any token.
 **Cost.** A write that was queued without its pages is refused with `SnapshotExpired` if the device's name has changed
 since its last sync. It can be forced.
 
-**Tests.** `transport/submit_token_reads_history`.
+**Tests.** `security/submit_token_reads_history`.

@@ -18,4 +18,4 @@ an unmatched COMMIT committed nothing, so it is refused.
 `SAVEPOINT b; INSERT ...; RELEASE b; SAVEPOINT a; ROLLBACK`, the insert was lost. Committing at each outermost SAVEPOINT would check
 deferred foreign keys too early for a `Connection`, so that ROLLBACK is refused as ambiguous.
 
-**Tests.** `losses/generated_transaction_control`, and the two cases `losses/*_accepts_unmatched_begin_and_rollback`.
+**Tests.** `writes/generated_transaction_control`, and the two cases `*/*_accepts_unmatched_begin_and_rollback`.

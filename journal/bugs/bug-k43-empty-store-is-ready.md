@@ -15,9 +15,9 @@ count is withdrawn when the membership, or a store's reachability or repair epoc
 **Cost.** One listing of each other store per start. A store that starts while another is silent stays unready for
 `dead_timeout` (45 s), although it serves. In the case, each replacement took 10 to 12 s instead of 0.2 s.
 
-**Tests.** `siblings/replaced_store_disk_is_ready_while_empty`.
+**Tests.** `storage/replaced_store_disk_is_ready_while_empty`.
 
 **Independent check.** A model tester showed that the Prometheus gauge still had the outdated 0
-(`stores/unconfirmed_object_gauge_ignores_replaced_disk`). It is now 1 or more while the count is unknown or the store
+(`storage/unconfirmed_object_gauge_ignores_replaced_disk`). It is now 1 or more while the count is unknown or the store
 is not ready. A node's readiness does not include its store's, since a new machine's node serves long before the store
 has its share.

@@ -14,4 +14,4 @@ The trigger's table must have a unique key that the token's values determine.
 | Check the permission for each indirect delete under an outer REPLACE | It misses IGNORE, and refuses a trigger's own REPLACE |
 | Patch SQLite to fail when an overridden clause takes effect in an unlisted table | None known. It was not built |
 
-**Test.** `known/k435_conflict_clause_overrides_trigger`. Its controls show that a trigger with `RAISE(ABORT)` protects the table.
+**Test.** `security/k435_conflict_clause_overrides_trigger`. Its controls show that a trigger with `RAISE(ABORT)` protects the table.

@@ -17,10 +17,10 @@ destinations verify their content.
 can never get its third copy, such as one with the same block corrupt everywhere, blocks removals until its volume is
 purged.
 
-**Tests.** `operations/removing_dead_stores_in_turn_loses_objects`, `siblings/paused_store_is_removed_before_its_drain`,
-`siblings/store_removal_trusts_missing_copies`, and
+**Tests.** `storage/removing_dead_stores_in_turn_loses_objects`, `storage/paused_store_is_removed_before_its_drain`,
+`storage/store_removal_trusts_missing_copies`, and
 `store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_copied`. Two tests in `rebalancing.rs` changed
 with the API: they drain a dead store first, and poll the removal itself.
 
 **Independent check.** A model tester removed three stopped stores, whose common objects nobody counted
-(`stores/removal_of_three_stopped_stores_loses_objects`). No removal now proceeds while three stores are silent.
+(`storage/removal_of_three_stopped_stores_loses_objects`). No removal now proceeds while three stores are silent.

@@ -25,5 +25,5 @@ records such a write itself.
 FROM clause, trigger or conflict clause. It then stores the same values on every snapshot with that schema. A trigger that was created
 between the snapshot and that commit cannot be detected.
 
-**Tests.** `writes/acknowledged_write_is_shown_as_committed`, of whose 12 checks 6 fail on 0.3.0; `losses/own_sequential_row_is_not_found`;
-`losses/upgrade_makes_pinned_table_unreadable`.
+**Tests.** `outbox/acknowledged_write_is_shown_as_committed`, of whose 12 checks 6 fail on 0.3.0; `rowids/own_sequential_row_is_not_found`;
+`upgrade/upgrade_makes_pinned_table_unreadable`.

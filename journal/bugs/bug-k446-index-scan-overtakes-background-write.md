@@ -12,4 +12,4 @@ A search for the words INDEXED BY would have missed the planner's choice.
 
 **Limit.** The plan is that of the device's snapshot, without parameter values. SQL defines no order for such a query, so a server may choose another plan.
 
-**Test.** `writes/index_scan_overtakes_background_write`. All 4 checks fail on 0.3.0.
+**Test.** `outbox/index_scan_overtakes_background_write`. All 4 checks fail on 0.3.0.

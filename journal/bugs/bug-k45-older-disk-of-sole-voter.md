@@ -19,14 +19,14 @@ configured nodes instead: they may be down.
 **Cost.** A sole voter starts only when object storage can deny an object. With `lazypage store` that needs all stores
 but one, and up to `dead_timeout` if one is down.
 
-**Tests.** `consensus/older_disk_of_forced_node_loses_commits`, `siblings/older_disk_of_first_node_loses_commits`,
+**Tests.** `recovery/older_disk_of_forced_node_loses_commits`, `replication/older_disk_of_first_node_loses_commits`,
 `older_disk_of_a_sole_voter_waits_for_the_later_voters`.
 
 **Found by a model tester of the change.** A backup from between two forces looked for the marker of an era that never
 grew, so a growing group now stores those of all earlier eras too
-(`identity/older_disk_of_twice_forced_node_loses_commits`). And a regression: a survivor waited for two lost stores,
+(`recovery/older_disk_of_twice_forced_node_loses_commits`). And a regression: a survivor waited for two lost stores,
 whose removal needed the survivor. A store's state can now be changed without the nodes
-(`identity/forced_survivor_never_serves_with_new_machines`).
+(`recovery/forced_survivor_never_serves_with_new_machines`).
 
 Markers first named the group's nodes. Two leaders then stored different contents on different stores, which blocked the
-removal of a store. Their content is now constant (`identity/conflicting_marker_blocks_store_removal`).
+removal of a store. Their content is now constant (`storage/conflicting_marker_blocks_store_removal`).

@@ -21,5 +21,5 @@ healthy one.
 **Cost.** One more fsync on each peer per recovery, and about 7 bytes per Raft message. If all nodes change their
 addresses at once, they start 3 s later.
 
-**Tests.** `consensus/refused_replacement_votes_with_old_recovery`,
-`siblings/resumed_machine_votes_after_its_replacement`, `replaced_process_recovers_again_before_it_votes`.
+**Tests.** `replication/refused_replacement_votes_with_old_recovery`,
+`replication/resumed_machine_votes_after_its_replacement`, `replaced_process_recovers_again_before_it_votes`.

@@ -12,5 +12,5 @@ which covers an empty disk and the bootstrap. A shard refuses to serve if its ow
 
 **Cost.** None.
 
-**Tests.** `consensus/other_shard_count_splits_volumes`, `operations/changed_shard_count_hides_volumes_from_backup`,
+**Tests.** `replication/other_shard_count_splits_volumes`, `replication/changed_shard_count_hides_volumes_from_backup`,
 `only_nodes_of_one_cluster_accept_each_other`.

@@ -19,10 +19,10 @@ votes instead.
 **Cost.** One get at each start. The first generation needs a majority of the metadata group. Each stored object id is
 about 8 bytes longer in a new cluster.
 
-**Tests.** `operations/changed_prefix_serves_another_clusters_rows`,
-`siblings/node_with_other_prefix_loses_flushed_commits`,
-`operations/rebuild_sweeps_objects_restored_after_the_bootstrap`.
+**Tests.** `storage/changed_prefix_serves_another_clusters_rows`,
+`storage/node_with_other_prefix_loses_flushed_commits`,
+`recovery/rebuild_sweeps_objects_restored_after_the_bootstrap`.
 
 **A regression of this fix,** found by a model tester of the change: every node claimed empty storage, so one start with
 a mistyped prefix at the upgrade bound the cluster to it. Now only a shard's leader, which has loaded its checkpoint,
-creates an owner record. Test: `identity/upgrade_with_wrong_prefix_fences_cluster`.
+creates an owner record. Test: `upgrade/upgrade_with_wrong_prefix_fences_cluster`.

@@ -14,10 +14,10 @@ rebuild has adopted.
 
 **Cost.** A field in the checkpoint header.
 
-**Tests.** `operations/restarted_rebuild_omits_volumes_and_exits_0`.
+**Tests.** `recovery/restarted_rebuild_omits_volumes_and_exits_0`.
 
 **A regression of this fix,** found by a model tester of the change: the generations were adopted concurrently, so an
 older volume could take the name of a newer one. It is now adopted only after every newer volume of its name, and is
 otherwise reported as a failure. Ids are also followed through generations that release 0.2.0 has swept. Test:
-`identity/rebuild_gives_name_to_older_volume`. A shard that has lost all its objects is now a failure too, if another
+`recovery/rebuild_gives_name_to_older_volume`. A shard that has lost all its objects is now a failure too, if another
 shard's checkpoint shows that the cluster ran for a minute.

@@ -24,14 +24,14 @@ commit; 3 dies; and 1 and 2 restart, machine 1 rolled back or empty. Machines 1 
 so they act alike. P5.2 and P1.3 require them to serve in A.
 
 **What failed.** Halting in A was built and run: only the denial of every store counted, and only the restart of one intact
-voter went on without it. Both cases of B passed. But `operations/rebuilt_cluster_accepts_revoked_device_after_restart`, a
+voter went on without it. Both cases of B passed. But `security/rebuilt_cluster_accepts_revoked_device_after_restart`, a
 restart beside a dead machine, then needed an operator. And B still lost its commit if node 2 had been frozen instead of
 stopped. So it was undone.
 
 **Cost.** `cluster recover` needs object storage to replace one of two voters. An empty voter beside a dead, demoted
 machine waits until storage can deny an object: with `lazypage store` on that machine, for `dead_timeout`.
 
-**Tests.** `known/k05_one_lost_disk_after_recover`, `known/k05_slow_marker_on_s3`,
+**Tests.** `replication/k05_one_lost_disk_after_recover`, `replication/k05_slow_marker_on_s3`,
 `replaced_voter_and_an_empty_disk_wait_for_the_substitute`.
 
 ## Release 0.4.0: an empty voter waits
@@ -47,7 +47,7 @@ The argument for (b) assumed that the shard must serve in history A. That is a c
 The failed attempt above halted in the second row. The distinction between S3 and stores is deleted.
 
 **(a) is outside the fault model.** A commit is on two disks, and P1 allows one bad disk. In (a) both are bad: one is empty,
-and one is older. `known/k05_older_disk_and_empty_disk` asserts that limit, and that a device which saw the commit is told.
+and one is older. `replication/k05_older_disk_and_empty_disk` asserts that limit, and that a device which saw the commit is told.
 
 **The rest of (b) is outside the fault model.** It needs all of these: the operator declares node 2 lost; nodes 1 and 3 commit;
 disk 1 is replaced by a copy from before the declaration; node 2 returns although it was declared lost; node 3 is absent; and the
@@ -57,4 +57,4 @@ returns, and claims a vote that was given away. If node 2 returns on an empty di
 and nothing is lost. A first version of this proof called disk 2 a second older copy; a model reviewer rejected that as a mere definition.
 Tolerating the false declaration would halt every restart beside a dead machine.
 
-**Tests.** `known/k05_recover_marker_lost_with_store`, `followup/older_disk_after_recover_loses_commit`, `either_voter_recovers_from_the_other_alone`.
+**Tests.** `storage/k05_recover_marker_lost_with_store`, `replication/older_disk_after_recover_loses_commit`, `either_voter_recovers_from_the_other_alone`.

@@ -13,4 +13,4 @@ and replay unchecked.
 
 **Cost.** A field in shard command version 3.
 
-**Tests.** `transport/outdated_write_follows_migration`, `consensus/queued_write_passes_minimum_user_version`.
+**Tests.** `writes/outdated_write_follows_migration`, `outbox/queued_write_passes_minimum_user_version`.

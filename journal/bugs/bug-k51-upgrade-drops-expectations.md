@@ -18,6 +18,6 @@ and can be forced. One that it has recorded looks like any other write, so nothi
 
 **Cost.** A write that stored a value computed from a provisional rowid, such as `'J' || id`, is refused, because the rowid changes.
 
-**Tests.** The cases `operations/upgrade_runs_write_without_its_cancelled_predecessor`,
-`operations/upgrade_records_write_on_newer_snapshot` and `siblings/upgrade_drops_expectations_of_retried_unknown_write`, and
+**Tests.** The cases `upgrade/upgrade_runs_write_without_its_cancelled_predecessor`,
+`upgrade/upgrade_records_write_on_newer_snapshot` and `upgrade/upgrade_drops_expectations_of_retried_unknown_write`, and
 `crates/cli/tests/end_to_end/outbox_conversion.rs`.

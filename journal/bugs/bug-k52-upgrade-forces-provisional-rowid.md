@@ -14,4 +14,4 @@ cannot be forced either. In an outbox that 0.2.0 has converted, it follows the r
 
 **Cost.** Some writes that name no such rowid can only be discarded and written anew.
 
-**Test.** The case `operations/upgrade_forces_provisional_rowid_onto_another_row`.
+**Test.** The case `upgrade/upgrade_forces_provisional_rowid_onto_another_row`.

@@ -30,7 +30,7 @@ checker of the fix found. It also made the DELETE of a child wait for an unrelat
 extension showed.
 
 ## Tests
-In `testing/cases/`: `device/background_write_overwrites_later_write`, `device/background_write_is_overtaken_by_dependent_write`,
-`history/later_write_overtakes_background_write_of_its_row`, `siblings/query_through_view_overtakes_background_write`,
-`writes/join_using_overtakes_background_write`, `writes/constraint_dependent_write_overtakes_background_write`.
+In `testing/cases/`: `outbox/background_write_overwrites_later_write`, `outbox/background_write_is_overtaken_by_dependent_write`,
+`outbox/later_write_overtakes_background_write_of_its_row`, `outbox/query_through_view_overtakes_background_write`,
+`outbox/join_using_overtakes_background_write`, `outbox/constraint_dependent_write_overtakes_background_write`.
 `dependent_of_a_background_write_follows_it_while_an_overtaking_write_is_in_flight` has the second cause.

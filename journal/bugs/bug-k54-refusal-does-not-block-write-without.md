@@ -22,12 +22,12 @@ Page fetches and a round trip after such a refusal. Before the first sync, a ref
 Blocking on every overlap was rejected: one failed guard would refuse all pipelined updates of other rows.
 
 ## Tests
-In `testing/cases/`: `device/refused_write_does_not_block_script_without_local_run`,
-`siblings/write_is_recorded_without_refused_strict_predecessor`.
+In `testing/cases/`: `outbox/refused_write_does_not_block_script_without_local_run`,
+`outbox/write_is_recorded_without_refused_strict_predecessor`.
 
 **Regression.** The device ran an endless script without a limit, and hung. A write that has never run on the device now gets 400 million
 instructions there, 10 s of CPU time, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
-its tables as unreadable. Tests: `device/endless_script_behind_refusal_hangs_device`, `device/endless_path_query_behind_refusal_hangs_device`.
+its tables as unreadable. Tests: `outbox/endless_script_behind_refusal_hangs_device`, `outbox/endless_path_query_behind_refusal_hangs_device`.
 
 A browser has no CPU clock, and at first had no time limit. It now uses the elapsed time, as Windows does. A gap between two samples counts as
 at most 1 s, because the tab may have been suspended. The time of page reads is not counted on any system: they can wait for the network, which

@@ -22,5 +22,5 @@ At first, one unreported `strict` insert blocked every later write, as a model c
 its rows.
 
 ## Tests
-In `testing/cases/`: `connectors/implicit_sync_hides_refused_insert`, `siblings/sql_command_deletes_row_that_refused_its_insert`,
-`writes/unreported_refusal_blocks_all_later_writes`.
+In `testing/cases/`: `extension/implicit_sync_hides_refused_insert`, `cli/sql_command_deletes_row_that_refused_its_insert`,
+`outbox/unreported_refusal_blocks_all_later_writes`.

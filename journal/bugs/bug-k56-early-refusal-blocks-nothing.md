@@ -19,7 +19,7 @@ The outbox collects the writes that fail while a transaction is open, and the ne
 None.
 
 ## Tests
-In `testing/cases/`: `system/open_transaction_commits_on_refused_insert`, `system/requires_earlier_writes_ignores_refused_write`.
+In `testing/cases/`: `outbox/open_transaction_commits_on_refused_insert`, `outbox/requires_earlier_writes_ignores_refused_write`.
 
 **Changed test.** The load tool expected `Blocked` only as an outcome, and failed 3 of 12 runs of one test when the submission
 itself returned it. It now runs such a transaction again, as it does any blocked one.

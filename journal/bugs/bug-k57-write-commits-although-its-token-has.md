@@ -18,4 +18,4 @@ A write writes the keys of its successor's queries, and uses those of its own to
 None. A first write that release 0.2.0 queued has no such keys.
 
 ## Tests
-In `testing/cases/`: `device/write_commits_although_its_token_has_changed`.
+In `testing/cases/`: `writes/write_commits_although_its_token_has_changed`.

@@ -27,5 +27,5 @@ value of a row that both devices had inserted, or inserted a row again that was 
 **Cost.** KeepTheirs for all rows fails if a kept change fires a trigger that stamps a listed column, such as `updated_at`.
 `PerRow` with KeepMine for that row succeeds.
 
-**Tests.** The cases `device/keep_theirs_destroys_their_values` and `device/blocked_script_overrides_resolution`, and
+**Tests.** The cases `conflicts/keep_theirs_destroys_their_values` and `conflicts/blocked_script_overrides_resolution`, and
 `crates/cli/tests/client/conflicts/results.rs`.

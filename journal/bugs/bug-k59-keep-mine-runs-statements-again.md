@@ -38,5 +38,5 @@ different numbers of rows into different tables.
 formats change. A write that 0.2.0 recorded lacks these lists, so more of its resolutions are refused; it can be forced. A view
 that now matches other rows is resolved by writing its base tables, which needs permission for them.
 
-**Tests.** The cases `device/keep_mine_*`, `device/resolution_changes_last_insert_rowid` and
-`field/conflict_after_column_reordering_has_wrong_values`, `crates/cli/tests/client/conflicts/results.rs`, and the simulation's `resolutions` workload.
+**Tests.** The cases `conflicts/keep_mine_*`, `conflicts/resolution_changes_last_insert_rowid` and
+`conflicts/conflict_after_column_reordering_has_wrong_values`, `crates/cli/tests/client/conflicts/results.rs`, and the simulation's `resolutions` workload.

@@ -10,4 +10,4 @@ two intact copies.
 **Fix.** A store that cannot read its own copy reassembles it from all stores by halving unreadable ranges, and verifies
 the whole checksum. A read that spans all damaged blocks still fails until that repair, which it triggers.
 
-**Tests.** `known/k06_copies_corrupt_in_different_blocks`.
+**Tests.** `storage/k06_copies_corrupt_in_different_blocks`.

@@ -15,5 +15,5 @@ discard is refused if the write shows no difference.
 
 **Cost.** A sync inside `list_conflicts` in that state.
 
-**Tests.** The cases `device/conflict_is_listed_on_snapshot_before_refusal` and
-`siblings/conflict_is_listed_before_refusal_after_cut_sync`.
+**Tests.** The cases `conflicts/conflict_is_listed_on_snapshot_before_refusal` and
+`conflicts/conflict_is_listed_before_refusal_after_cut_sync`.

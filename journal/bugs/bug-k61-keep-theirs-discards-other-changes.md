@@ -14,9 +14,9 @@ during a resolution, the last write stayed blocked, was listed as `Failed`, and 
 
 **A regression of the first version,** which an independent check found: a later edit through a view or of a virtual table made
 the discard fail. Such a statement is now left out (`conflicts/keep_theirs_is_refused_after_second_edit`). That fix first
-dropped the statement's changes of other tables too, as a second check found (`followup/keep_theirs_drops_view_edit_of_another_table`).
+dropped the statement's changes of other tables too, as a second check found (`conflicts/keep_theirs_drops_view_edit_of_another_table`).
 
 **Cost.** Each resolution and retry encodes the outbox's entries once in memory, to undo a failure.
 
-**Tests.** The cases `device/keep_theirs_discards_unrelated_changes` and `siblings/interrupted_resolution_loses_other_changes`,
+**Tests.** The cases `conflicts/keep_theirs_discards_unrelated_changes` and `conflicts/interrupted_resolution_loses_other_changes`,
 and `discard_keeps_the_other_changes_of_a_later_edit_of_its_inserted_row`.

@@ -15,13 +15,13 @@ still compared.
 **Cost.** After such a commit, a queued child conflicts with any edit of its parent. A recording has two more bytes for
 each column of a parent, and reads parents also with foreign keys off.
 
-**Tests.** `sql/child_commits_under_replaced_parent`,
-`history/queued_child_is_filed_under_another_parent_after_a_restore`, `crates/script/tests/runner/parents.rs`.
+**Tests.** `rowids/child_commits_under_replaced_parent`,
+`outbox/queued_child_is_filed_under_another_parent_after_a_restore`, `crates/script/tests/runner/parents.rs`.
 
 **Review.** A model tester of this fix found two false refusals. A parent above 16 KiB stayed unknown when the device
-completed the recording; it is now read then, and whenever it is resident (`runner/child_of_large_parent_is_refused`). A
+completed the recording; it is now read then, and whenever it is resident (`rowids/child_of_large_parent_is_refused`). A
 dropped or renamed column of the parent refused every child; digests of single columns, 4 bytes each, now decide that
-(`runner/migration_of_parent_refuses_children`). A replacement that differs only in a dropped column is then missed.
+(`rowids/migration_of_parent_refuses_children`). A replacement that differs only in a dropped column is then missed.
 A child that 0.2.0 queued conflicts with any possible reuse if its parent has overflow pages.
 
 **Later and generated foreign keys.** The same tester found that neither was checked. A parent without a recording now
@@ -29,4 +29,4 @@ conflicts with any possible reuse. Adding a foreign key takes a rebuild of the c
 history, and would so have refused every queued child. The history now keeps the tables that a DROP or rename does not
 name. The cost: a VACUUM, a rebuild of the parent or an extension commit in the same period refuses those children. A
 parent key that is generated from a rowid is now looked up (`schema/rowid_columns.rs`). Tests:
-`known/k62_later_foreign_key_misses_replaced_parent`, `generated_parent_key_is_followed_to_its_rowid`.
+`rowids/k62_later_foreign_key_misses_replaced_parent`, `generated_parent_key_is_followed_to_its_rowid`.

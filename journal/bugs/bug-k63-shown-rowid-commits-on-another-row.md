@@ -40,18 +40,18 @@ without a moved row now keep their ids. That second fix could not tell an edited
 from a replaced one, and guarded only random primary keys. A model checker found three faults in the third fix: it took cubic time for a long
 VALUES subquery, took a copied UUID for a random one, and missed the sources of triggers, lookups and recursive queries.
 
-An attempt at keys of a small range took every value that is stored after a random number for random. `known/k63_random_key_of_small_range` passed, but ordinary
-writes were blocked in 6 checks of `writes/copied_uuid_blocks_unrelated_write`, `writes/copied_random_keys_block_edit` and `writes/random_key_is_drawn_before_its_row`.
+An attempt at keys of a small range took every value that is stored after a random number for random. `rowids/k63_random_key_of_small_range` passed, but ordinary
+writes were blocked in 6 checks of `rowids/copied_uuid_blocks_unrelated_write`, `rowids/copied_random_keys_block_edit` and `rowids/random_key_is_drawn_before_its_row`.
 A later write can state any function of a key, such as one digit, so no comparison of literals finds every use of a part.
 
 ## Tests
-In `testing/cases/`: `writes/computed_random_key_commits_on_another_row`,
-`writes/derived_random_key_commits_on_another_row`,
-`siblings/checked_write_commits_other_rowids_than_shown`,
-`device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
-`siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,
-`writes/insert_from_values_subquery_takes_cubic_time`, `writes/copied_uuid_blocks_unrelated_write`,
-`writes/shown_row_lacks_source_outside_plain_loop`, `writes/shown_row_is_identified_by_its_source`, `writes/shown_key_commits_on_another_row`.
+In `testing/cases/`: `rowids/computed_random_key_commits_on_another_row`,
+`rowids/derived_random_key_commits_on_another_row`,
+`rowids/checked_write_commits_other_rowids_than_shown`,
+`rowids/shown_rowid_belongs_to_another_row_after_commit`, `rowids/script_rowid_moves_to_another_row`,
+`rowids/skipped_trigger_shifts_random_keys`, `rowids/shown_rowid_changes_with_unrelated_value`,
+`writes/insert_from_values_subquery_takes_cubic_time`, `rowids/copied_uuid_blocks_unrelated_write`,
+`rowids/shown_row_lacks_source_outside_plain_loop`, `rowids/shown_row_is_identified_by_its_source`, `rowids/shown_key_commits_on_another_row`.
 
 ## Proof that a key computed from the data is no wrong answer
 The known case also fails on 0.3.0 with the key `100 + row_number() OVER () % 2`, which has no random number. That variant remains.

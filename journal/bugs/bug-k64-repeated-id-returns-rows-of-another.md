@@ -28,6 +28,6 @@ The first fix guarded only the writes that were made before the outcome. Reporti
 it has committed, and forcing it would apply it twice.
 
 ## Tests
-In `testing/cases/`: `device/repeated_transaction_id_returns_other_rowid`,
-`history/repeated_strict_write_returns_rows_of_a_discarded_run`, `browser/browser_repeated_write_returns_wrong_rowid`,
-`history/write_built_on_a_repeated_id_changes_another_row`, `writes/repeated_id_returns_first_rows`, `writes/rowid_of_offline_repetition_names_another_row`.
+In `testing/cases/`: `rowids/repeated_transaction_id_returns_other_rowid`,
+`outbox/repeated_strict_write_returns_rows_of_a_discarded_run`, `browser/browser_repeated_write_returns_wrong_rowid`,
+`outbox/write_built_on_a_repeated_id_changes_another_row`, `outbox/repeated_id_returns_first_rows`, `rowids/rowid_of_offline_repetition_names_another_row`.

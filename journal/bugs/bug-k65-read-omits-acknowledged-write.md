@@ -23,7 +23,7 @@ At first, every insert into a sequential table had that cost too, as a model che
 now takes the committed numbers from the outcome.
 
 ## Tests
-In `testing/cases/`: `device/read_omits_acknowledged_unchanged_write`,
-`history/read_omits_acknowledged_write_that_changed_nothing`, `device/read_shows_other_effect_of_acknowledged_script`,
-`browser/browser_read_omits_acknowledged_script_write`, `siblings/read_omits_repeated_write_that_failed_locally`,
-`writes/sequential_table_is_unreadable_after_acknowledged_insert`.
+In `testing/cases/`: `reads/read_omits_acknowledged_unchanged_write`,
+`reads/read_omits_acknowledged_write_that_changed_nothing`, `reads/read_shows_other_effect_of_acknowledged_script`,
+`browser/browser_read_omits_acknowledged_script_write`, `outbox/read_omits_repeated_write_that_failed_locally`,
+`rowids/sequential_table_is_unreadable_after_acknowledged_insert`.

@@ -11,7 +11,7 @@ names a modifier. Without an offset there, the write conflicts.
 
 **Cost.** About 1 KB in such a write, in a zone with daylight saving time.
 
-**Tests.** `sql/read_token_checked_in_server_time_zone`, `siblings/distant_date_is_checked_in_server_time_zone`,
+**Tests.** `writes/read_token_checked_in_server_time_zone`, `writes/distant_date_is_checked_in_server_time_zone`,
 `read_token_is_never_checked_in_the_time_zone_of_the_server`.
 
 **Remaining cost.** If the modifier comes from a column and the query meets its first such row on the server, the write

@@ -18,4 +18,4 @@ The replica still moves, and the sync returns that error.
 None.
 
 ## Tests
-In `testing/cases/`: `storage/sync_succeeds_without_uploading_the_outbox`.
+In `testing/cases/`: `outbox/sync_succeeds_without_uploading_the_outbox`.

@@ -9,4 +9,4 @@ Found by a model tester of situations from other systems' bug reports. The file 
 **Fix.** `NativeFile`, through which every replica file is changed, refuses writes and truncations in any process but
 the opener.
 
-**Tests.** `field/exit_of_forked_child_destroys_queued_writes`.
+**Tests.** `python/exit_of_forked_child_destroys_queued_writes`.

@@ -28,7 +28,7 @@ One pragma per transaction of an attached volume, which a trace or an authorizer
 transaction that only reads, SQLite calls the VFS no more, and that connection keeps its snapshot. Its writes fail.
 
 ## Tests
-`system/exclusive_locking_mode_discards_commits`, `siblings/attached_volume_accepts_refused_pragmas`, and
+`extension/exclusive_locking_mode_discards_commits`, `extension/attached_volume_accepts_refused_pragmas`, and
 `test_attachments.py` of the extension.
 
 ## Second fix
@@ -42,12 +42,12 @@ application.
 ## Third fix
 `sqlite3_profile` has a callback of its own beside that of `sqlite3_trace_v2`. If the trace does not report the pragma that
 an attached volume reads at its lock, `missing_trace.rs` sets that callback, which restores the mode in the same way. The
-cases are `known/k69_k223_own_trace_hides_statements` and `known/k69_loading_connection_has_no_trace`.
+cases are `extension/k69_k223_own_trace_hides_statements` and `extension/k69_loading_connection_has_no_trace`.
 
 The cost falls on a connection that has an attached volume and lacks the extension's trace: by SQLite's source, it loses
 a callback of the deprecated `sqlite3_trace` or `sqlite3_profile`. One of `sqlite3_trace_v2` stays.
 
-Setting a trace disables the profile callback until the next lock: `known/k69_trace_set_within_transaction`.
+Setting a trace disables the profile callback until the next lock: `extension/k69_trace_set_within_transaction`.
 
 ## Failed attempt
 The progress handler of K12 was made to restore the mode whenever the newest statement is that pragma. The case then passed. The snapshot still

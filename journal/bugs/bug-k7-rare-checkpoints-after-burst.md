@@ -10,4 +10,4 @@ Found by the developers, and reproduced by a model tester of the known limits. A
 **Fix.** The pause is at most `checkpoint_interval`. A shard whose checkpoint exceeds 3.75 MiB therefore writes more
 than 128 KiB/s while it changes.
 
-**Tests.** `known/k07_rare_checkpoints_after_burst`.
+**Tests.** `storage/k07_rare_checkpoints_after_burst`.

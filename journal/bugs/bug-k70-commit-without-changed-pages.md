@@ -26,7 +26,7 @@ connection with its own hook has none. There the COMMIT is refused and listed, b
 the current value. An assignment that was rolled back to a savepoint is listed as one of the current value.
 
 ## Tests
-`connectors/extension_acknowledges_stale_commit_without_changed_pages`, and `test_recovery_checks.py` of the extension.
+`extension/extension_acknowledges_stale_commit_without_changed_pages`, and `test_recovery_checks.py` of the extension.
 
 ## Second fix
 The first fix had a regression: the hook reports no rollback, so `mine` reverted another device's change of a row whose
@@ -44,15 +44,15 @@ no changed row has, and it lacks the statements once the application sets its ow
 rows has the same limits, and could not be renumbered.
 
 It costs a copy of each statement of a write transaction, and one more run of those that need the replay. The tests are
-`known/k70_*`, `known/k73_*` and `test_commit_reads.py`. `known/k70_unconfirmed_assignment_is_omitted` shows what remains.
+`extension/k70_*`, `extension/k73_*` and `test_commit_reads.py`. `extension/k70_unconfirmed_assignment_is_omitted` shows what remains.
 
 A model tester found two rollbacks that the log missed: after a RELEASE that a deferred foreign key failed, and of a BEFORE
 trigger's REPLACE. The case is `extension/rolled_back_change_reverts_concurrent_change`.
 
 ## Third fix
 If the replay fails, it runs again with `SET column = column` in each UPDATE whose columns no key, trigger or other clause uses.
-That needs none of the functions in the values, so `known/k70_unconfirmed_assignment_is_omitted` passes. A function in a WHERE
-clause or an INSERT remains, because calling it again would repeat its side effects: `known/k70_own_function_selects_row`.
+That needs none of the functions in the values, so `extension/k70_unconfirmed_assignment_is_omitted` passes. A function in a WHERE
+clause or an INSERT remains, because calling it again would repeat its side effects: `extension/k70_own_function_selects_row`.
 
 ## Why the rest stays
 Two rows of a WITHOUT ROWID table have the status 'open', and `UPDATE job SET status = 'open' WHERE choose(id)` matches one. Whichever it is,

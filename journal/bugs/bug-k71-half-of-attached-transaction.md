@@ -24,4 +24,4 @@ its `cache_size` in an explicit transaction. A main file with a rollback journal
 an attached volume, as the manual always said.
 
 ## Tests
-`connectors/extension_commits_half_of_attached_transaction`, and `test_attachments.py` of the extension.
+`extension/extension_commits_half_of_attached_transaction`, and `test_attachments.py` of the extension.

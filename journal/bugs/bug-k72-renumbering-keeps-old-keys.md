@@ -21,4 +21,4 @@ replaces the second UPDATE that corrected a key.
 One query per changed row of another device.
 
 ## Tests
-`connectors/renumbered_commit_overwrites_other_devices_row`, and `test_recovery_checks.py` of the extension.
+`extension/renumbered_commit_overwrites_other_devices_row`, and `test_recovery_checks.py` of the extension.

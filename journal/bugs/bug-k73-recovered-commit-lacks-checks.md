@@ -27,7 +27,7 @@ A COMMIT on a table that had a trigger, and has got another or a changed one for
 discarded. SQLite cannot run some triggers and skip others.
 
 ## Tests
-`connectors/extension_merges_deleted_and_inserted_row`, `extension_attaches_child_to_replaced_parent`,
+`extension/extension_merges_deleted_and_inserted_row`, `extension_attaches_child_to_replaced_parent`,
 `extension_recovery_skips_new_triggers_and_foreign_keys`, and `test_recovery_checks.py` of the extension.
 
 ## Follow-up
@@ -39,4 +39,4 @@ key. The case is
 The events of a rolled-back write of a virtual table also failed an offline COMMIT. They are now ignored.
 
 A rolled-back UPDATE, REPLACE, or pair of DELETE and INSERT still counted as a write. The second fix of K70 removes
-their events. The case is `known/k73_rolled_back_update_reverts_concurrent_change`.
+their events. The case is `extension/k73_rolled_back_update_reverts_concurrent_change`.

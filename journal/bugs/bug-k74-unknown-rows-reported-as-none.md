@@ -21,5 +21,5 @@ raises.
 The DB-API no longer queues an autocommit write without its pages. The manual always reserved that for `Replica`.
 
 ## Tests
-`connectors/django_call_raises_but_commits`, `connectors/dbapi_returning_gives_no_rows_for_applied_write`, and
+`python/django_call_raises_but_commits`, `python/dbapi_returning_gives_no_rows_for_applied_write`, and
 `test_write_results.py`.

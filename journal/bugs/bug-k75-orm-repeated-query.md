@@ -19,4 +19,4 @@ Under SQLAlchemy and Django, the write is based on every result. Sending BEGIN f
 A session that sees a result change must roll back before it writes, even after `refresh`.
 
 ## Tests
-`connectors/sqlalchemy_repeated_query_loses_update`, and `test_sqlalchemy.py`, also with `module=lazypage`.
+`python/sqlalchemy_repeated_query_loses_update`, and `test_sqlalchemy.py`, also with `module=lazypage`.

@@ -20,4 +20,4 @@ every such error.
 None.
 
 ## Tests
-`connectors/commit_refused_for_its_token_is_applied_later`.
+`extension/commit_refused_for_its_token_is_applied_later`.

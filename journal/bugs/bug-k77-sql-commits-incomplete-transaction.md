@@ -13,11 +13,11 @@ within it is rolled back. A statement with a syntax error may have been a BEGIN,
 BEGIN or the end shows that it was not. Stopping at the first syntax error would have been simpler, but the shell
 promises to continue.
 
-**Tests.** `connectors/sql_command_commits_incomplete_transaction`, `siblings/shell_hash_comment_hides_begin`,
+**Tests.** `cli/sql_command_commits_incomplete_transaction`, `cli/shell_hash_comment_hides_begin`,
 `piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction`.
 
 **Independent check.** A model tester showed that the END of a malformed trigger counted as COMMIT, that other errors
 than syntax errors hide a BEGIN, and that the fix took the COMMIT of a SAVEPOINT for unmatched
-(`stores/shell_takes_end_of_trigger_for_commit`). All three are fixed.
+(`cli/shell_takes_end_of_trigger_for_commit`). All three are fixed.
 A second tester showed that recognizing such a trigger by its keywords refused a valid table and missed a misspelling
-(`followup/sql_command_misjudges_trigger_boundaries`). Now any failed or skipped statement with a BEGIN in it counts as one.
+(`cli/sql_command_misjudges_trigger_boundaries`). Now any failed or skipped statement with a BEGIN in it counts as one.

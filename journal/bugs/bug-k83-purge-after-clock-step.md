@@ -11,4 +11,4 @@ order. Those that release 0.2.0 adopted are recognized by its stored report.
 
 **Cost.** None.
 
-**Tests.** `operations/purge_after_a_clock_step_destroys_another_volume`.
+**Tests.** `storage/purge_after_a_clock_step_destroys_another_volume`.

@@ -13,4 +13,4 @@ confirms that it is no voter, and a leader that is not assigned moves its group 
 
 **Cost.** One status query before a replica is removed.
 
-**Tests.** `consensus/forced_metadata_loses_to_old_topology`.
+**Tests.** `recovery/forced_metadata_loses_to_old_topology`.

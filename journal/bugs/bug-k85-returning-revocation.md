@@ -12,5 +12,5 @@ that each command raises to the Unix time, so it also grows across a rebuild or 
 
 **Cost.** One small object for each device that was ever restored.
 
-**Tests.** `storage/store_outage_undoes_device_restore`, `operations/returning_store_revokes_restored_device`,
-`history/restored_device_is_revoked_again_by_an_old_store_disk`, `newest_record_decides_whatever_the_order_of_the_puts`.
+**Tests.** `security/store_outage_undoes_device_restore`, `security/returning_store_revokes_restored_device`,
+`security/restored_device_is_revoked_again_by_an_old_store_disk`, `newest_record_decides_whatever_the_order_of_the_puts`.

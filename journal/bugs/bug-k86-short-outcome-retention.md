@@ -10,4 +10,4 @@ Found by a model tester of the storage layer. A restored backup repeated a write
 
 **Cost.** None known.
 
-**Tests.** `storage/short_outcome_retention_applies_write_twice`.
+**Tests.** `outbox/short_outcome_retention_applies_write_twice`.

@@ -12,4 +12,4 @@ unknown or expired, a minimum refuses the write.
 
 **Cost.** None known.
 
-**Tests.** `siblings/script_without_header_passes_minimum_user_version`.
+**Tests.** `writes/script_without_header_passes_minimum_user_version`.

@@ -10,4 +10,4 @@ table's pages in another.
 
 **Fix.** If a connection holds the `-shm` file's lock, the import stops at `mxFrame`.
 
-**Tests.** `system/import_reads_overwritten_wal_frames`.
+**Tests.** `import_export/import_reads_overwritten_wal_frames`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Reads at a known snapshot wait during an election, and fail while a shard has no leader.
 
-**Tests.** `history/isolated_node_serves_pages_to_a_revoked_device`.
+**Tests.** `security/isolated_node_serves_pages_to_a_revoked_device`.

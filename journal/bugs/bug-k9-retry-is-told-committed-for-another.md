@@ -30,4 +30,4 @@ given an exception, which is removed again. A new error kind would have passed t
 One flag for "no expectation and no token" missed a force that keeps the expectation of a `strict` insert and drops the token.
 
 ## Tests
-In `testing/cases/`: `known/k09_retry_reported_as_other_copys_force`. Also `retry_of_a_write_that_another_copy_has_forced_is_reported_as_forced`.
+In `testing/cases/`: `outbox/k09_retry_reported_as_other_copys_force`. Also `retry_of_a_write_that_another_copy_has_forced_is_reported_as_forced`.

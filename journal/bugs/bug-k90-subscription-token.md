@@ -11,4 +11,4 @@ by themselves.
 
 **Cost.** None known.
 
-**Tests.** `transport/subscription_outlives_token`.
+**Tests.** `security/subscription_outlives_token`.

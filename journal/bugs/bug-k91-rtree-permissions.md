@@ -12,4 +12,4 @@ cannot write statistics.
 
 **Cost.** None known.
 
-**Tests.** `sql/insert_only_token_deletes_rtree_rows`.
+**Tests.** `security/insert_only_token_deletes_rtree_rows`.

@@ -10,4 +10,4 @@ Found by a model tester of `checked` and `script` writes. It passed a CHECK and 
 
 **Cost.** Such a write needs `write` access.
 
-**Tests.** `sql/submit_token_corrupts_index_with_like_pragma`.
+**Tests.** `security/submit_token_corrupts_index_with_like_pragma`.

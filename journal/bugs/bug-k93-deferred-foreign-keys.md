@@ -12,4 +12,4 @@ pragma.
 
 **Cost.** None known.
 
-**Tests.** `sql/submit_token_discards_deferred_violations`, `sql/failed_insert_commits_orphan_row`.
+**Tests.** `security/submit_token_discards_deferred_violations`, `writes/failed_insert_commits_orphan_row`.

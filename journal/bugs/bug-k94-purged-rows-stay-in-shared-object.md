@@ -14,4 +14,4 @@ after the purge raises the watermark too.
 **Cost.** A field in the checkpoint. Each older shared object is rewritten once, as soon as any part of it is
 unreferenced.
 
-**Tests.** `storage/purged_pages_stay_in_shared_object`, `operations/purged_rows_stay_in_object_storage`.
+**Tests.** `storage/purged_pages_stay_in_shared_object`, `storage/purged_rows_stay_in_object_storage`.

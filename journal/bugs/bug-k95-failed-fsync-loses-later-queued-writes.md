@@ -18,4 +18,4 @@ A failed checkpoint is truncated.
 None.
 
 ## Tests
-In `testing/cases/`: `system/reopening_after_failed_fsync_loses_queued_writes`.
+In `testing/cases/`: `outbox/reopening_after_failed_fsync_loses_queued_writes`.

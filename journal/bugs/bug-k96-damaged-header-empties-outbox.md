@@ -18,4 +18,4 @@ It is `Corrupt` if it has a valid record.
 None.
 
 ## Tests
-In `testing/cases/`: `device/damaged_state_header_empties_outbox`.
+In `testing/cases/`: `outbox/damaged_state_header_empties_outbox`.

@@ -12,5 +12,5 @@ undid its changes as on the device.
 
 **Cost.** None known.
 
-**Tests.** `sql/rolled_back_statements_commit_partly`, `siblings/on_conflict_rollback_commits_partly`,
+**Tests.** `writes/rolled_back_statements_commit_partly`, `writes/on_conflict_rollback_commits_partly`,
 `caught_failure_must_undo_the_same_changes_on_the_server`.

@@ -19,4 +19,4 @@ applied the write twice.
 None.
 
 ## Tests
-In `testing/cases/`: `device/restored_replica_commits_resolved_write_twice`, `device/force_after_other_resolution_applies_twice`.
+In `testing/cases/`: `conflicts/restored_replica_commits_resolved_write_twice`, `conflicts/force_after_other_resolution_applies_twice`.

@@ -18,5 +18,5 @@ A retry is dated to the replica's first snapshot. A replica learns the volume's 
 One round trip before such a write. A replica that release 0.2.0 synced has no first LSN.
 
 ## Tests
-In `testing/cases/`: `history/retry_from_an_old_backup_is_applied_twice`,
-`siblings/unsynced_write_is_applied_twice_after_restore`.
+In `testing/cases/`: `outbox/retry_from_an_old_backup_is_applied_twice`,
+`outbox/unsynced_write_is_applied_twice_after_restore`.

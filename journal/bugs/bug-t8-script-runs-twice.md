@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found when `servers/snippet_cpu_limit` failed 2 of 5 runs on a loaded machine.
+Found when `sandbox/snippet_cpu_limit` failed 2 of 5 runs on a loaded machine.
 
 **Cause.** In 1 of 6 further runs, with 4.8 s, `lazypage_worker_scripts_total` showed one run on each of two nodes: the
 leader had changed meanwhile. That a new cluster's leader balancing did this is inferred.
@@ -14,4 +14,4 @@ it to its limit. A node now ends the run when its term ends.
 
 **Cost.** Balancing can be that much later.
 
-**Tests.** `servers/snippet_cpu_limit`, unchanged.
+**Tests.** `sandbox/snippet_cpu_limit`, unchanged.

@@ -7,16 +7,16 @@ on the code before its fix.
 
 | Lead | How it showed | Cause and fix | Test |
 | --- | --- | --- | --- |
-| An outdated copy of the cluster's own bucket | One node was ready on the copy and wrote only there. The cluster then did not restart | A copy has the claim too. Changed storage settings now need evidence (`locations.rs`). A changed route to the same bucket costs 6 s | `identity/node_uses_outdated_copy_of_bucket` |
+| An outdated copy of the cluster's own bucket | One node was ready on the copy and wrote only there. The cluster then did not restart | A copy has the claim too. Changed storage settings now need evidence (`locations.rs`). A changed route to the same bucket costs 6 s | `recovery/node_uses_outdated_copy_of_bucket` |
 | Stores have no cluster id | See K273 | | |
-| A disk of 0.1.0 has no cluster id | Both healthy nodes of the rebuilt cluster exited | A node that has once stored the id is refused without it. So is the cluster's own disk from before the upgrade. One that returned *at* the upgrade halted the cluster, also after its removal. Now only a cluster that had no id at its upgrade admits such a disk | `identity/disk_of_first_release_joins_rebuilt_cluster` |
-| Forcing one backup twice reuses an era; a rebuild picks a checkpoint from before a force | The rebuild exited 0 without the second force's volume | A forced shard halts if its era has a checkpoint, and a force without an election yields to a peer's | `identity/backup_forced_twice_reuses_era`, `second_force_of_one_disk_adopts_the_log_of_the_first` |
+| A disk of 0.1.0 has no cluster id | Both healthy nodes of the rebuilt cluster exited | A node that has once stored the id is refused without it. So is the cluster's own disk from before the upgrade. One that returned *at* the upgrade halted the cluster, also after its removal. Now only a cluster that had no id at its upgrade admits such a disk | `upgrade/disk_of_first_release_joins_rebuilt_cluster` |
+| Forcing one backup twice reuses an era; a rebuild picks a checkpoint from before a force | The rebuild exited 0 without the second force's volume | A forced shard halts if its era has a checkpoint, and a force without an election yields to a peer's | `recovery/backup_forced_twice_reuses_era`, `second_force_of_one_disk_adopts_the_log_of_the_first` |
 | Management calls send no volume id | A retry changed the re-created volume | The call first reads the id, in one more round trip | `retry_does_not_change_a_successor_of_its_volume` |
 | `has_all_slots` is set for imports | See K283 | | |
 | A rebuild forgets `purge_watermark` | Purged bytes stayed in a shared object | The rebuild adopts it | `a_rebuild_completes_the_purge_of_a_shared_object` |
 | A failed checkpoint restarts the interval | See K244 | | |
 | A file with a corrupt header is never deleted | A purged volume's file stayed | Stores keep tombstones by file name too, which halves their number. Without one the file stays, as it may be the last copy | `storage/purged_object_with_corrupt_header_remains` |
-| `cluster rebuild --data-dir` cannot be repeated | It exited 1 after its own dry run | It bootstraps only if a node is stopped | `operator/local_rebuild_follows_dry_run` |
+| `cluster rebuild --data-dir` cannot be repeated | It exited 1 after its own dry run | It bootstraps only if a node is stopped | `recovery/local_rebuild_follows_dry_run` |
 
 ## Run without a fault
 

@@ -46,4 +46,4 @@ docs/operating/security.md lists the other limits.
 
 `crates/vfs/tests/vfs/erasure.rs` runs random transactions with three page sizes, each `auto_vacuum` mode, savepoints and cache spills. After
 each commit it compares the rows with a model, checks the file's integrity and searches it for deleted values.
-`losses/deleted_values_are_erased` covers each write mode and the extension, with a DELETE or DROP of 100 MB.
+`security/deleted_values_are_erased` covers each write mode and the extension, with a DELETE or DROP of 100 MB.

@@ -83,5 +83,5 @@ A first profile showed no sample at all, because the executable had no symbols.
 
 - `crates/core/tests/keys.rs` compares fates with a model that numbers each row.
 - `crates/shard/tests/replica/keys.rs` compares lookups with a scan, across flushes, compactions, restarts and a rebuild.
-- `writes/replaced_rows_are_found_in_layers` has 20 ranges in one commit. Without key lists, all 20 edits reached other rows.
-- `operator/upgrade_keeps_replaced_rows`.
+- `rowids/replaced_rows_are_found_in_layers` has 20 ranges in one commit. Without key lists, all 20 edits reached other rows.
+- `upgrade/upgrade_keeps_replaced_rows`.

@@ -14,7 +14,7 @@ Every workload now checks availability before that restart. A halted seed ends w
 
 Its first 600 seeds found K282.
 
-Two extensions are cases. `operations/random_outboxes_keep_refusals_across_upgrade` compares 60 outboxes with their outcomes
+Two extensions are cases. `upgrade/random_outboxes_keep_refusals_across_upgrade` compares 60 outboxes with their outcomes
 under 0.1.0; release 0.2.0 fails 6. `storage/slow_local_read_delays_no_other_write` runs
 `write_commits_while_another_waits_for_an_object_read` on the default path, which that test avoids by hiding the store's files.
 

@@ -49,5 +49,5 @@ rebuilds during the first sync. It does so after that device's writes, which the
 
 ## Tests
 
-`losses/math_indexes_find_all_rows` covers imports, the extension, attached databases and the upgrade.
+`writes/math_indexes_find_all_rows` covers imports, the extension, attached databases and the upgrade.
 `browser/browser_math_functions_differ_in_last_bit` compares wasm32 with a native build.

@@ -7,7 +7,7 @@ a run with another seed did not store it anywhere. For n rows and k possible val
 ## Options
 | Option | Verdict |
 | --- | --- |
-| Block all later writes if a write commits other rows than it showed | Exact, and it would delete up to 1,000 lines. But other rows are the purpose of `script` mode: `writes/copied_uuid_blocks_unrelated_write` is such a use. |
+| Block all later writes if a write commits other rows than it showed | Exact, and it would delete up to 1,000 lines. But other rows are the purpose of `script` mode: `rowids/copied_uuid_blocks_unrelated_write` is such a use. |
 | Take every value after a random number for random | It blocked ordinary writes in 6 checks (`bug-k63-shown-rowid-commits-on-another-row.md`). |
 | The server repeats a run whose rows have moved with another seed | Rows that have not moved would lose their shown keys, against W15. The other row would still draw the key with a probability of 1 / k. Not built. |
 | Track random values through SQLite's registers | Exact, but it needs a patch in each instruction, sorter and function. Not built. |
@@ -30,4 +30,4 @@ One more run on the device, for a write that stores computed values after a rand
 After such a value has moved, the first write that reads its column is refused, even if it means another row.
 
 ## Tests
-`writes/random_key_of_small_range_moves`, `writes/part_of_random_key_names_another_row` and `known/k63_random_key_of_small_range`.
+`rowids/random_key_of_small_range_moves`, `rowids/part_of_random_key_names_another_row` and `rowids/k63_random_key_of_small_range`.

@@ -29,7 +29,7 @@ and the statement's tokens, which show neither shadow tables nor whether IF NOT 
 ## Rebuilds and VACUUM
 
 In 0.3.0, any rebuild or VACUUM made each queued UPDATE compare its whole row. All 300 writes of
-`applications/table_rebuild_refuses_long_outbox` were refused. Now all commit.
+`outbox/table_rebuild_refuses_long_outbox` were refused. Now all commit.
 
 | Proof that a rebuild keeps its keys | Verdict |
 | --- | --- |
@@ -49,7 +49,7 @@ those tables, and assumes nothing about which ones SQLite renumbers.
 
 - **Own writes.** A view has rows of the device's writes that its snapshot lacks. `replica/src/row_origins.rs` names those writes, using the
   dependency index. Naming every live write would be quadratic in the outbox. The first version searched only the outbox, and 22 of 30 edits in
-  `runner/own_sequential_number_conflicts` conflicted: a sync had removed the insert while the edit ran. The last 64 removed commits now count too.
+  `rowids/own_sequential_number_conflicts` conflicted: a sync had removed the insert while the edit ran. The last 64 removed commits now count too.
 - **Read tokens.** A token has its snapshot and the rowids that its queries returned. They come from the cursors whose loop contains the
   result instruction, and from rowid columns. Any other cursor can stand on a rejected neighbor, as after a sort.
 - **Resolutions.** A resolved write keeps its original view, and accepts each listed row as of that row's insert. Release 0.3.0 moved the whole view
@@ -72,14 +72,14 @@ Each case fails on 0.3.0.
 
 | Lead | Fix | Case |
 | --- | --- | --- |
-| `mine` did not restore an ignored row (K310) | It does if no queued write edits that table (K348), and the rowids are final (K349) | `clients/conflict_omits_ignored_insert` |
+| `mine` did not restore an ignored row (K310) | It does if no queued write edits that table (K348), and the rowids are final (K349) | `conflicts/conflict_omits_ignored_insert` |
 | A supplied total left a trigger's copy | Refused if a trigger names the column outside its own assignment | `extension/supplied_total_leaves_its_copy` |
-| CREATE TABLE IF NOT EXISTS ignored its foreign keys | Each parent that existed on the device is compared | `runner/conditional_table_references_renamed_parent` |
-| `void_rows` kept 1,024 names | It keeps 65,536. A bound remains, since a name never expires | `writes/void_rowid_of_long_outbox_is_forgotten` |
+| CREATE TABLE IF NOT EXISTS ignored its foreign keys | Each parent that existed on the device is compared | `rowids/conditional_table_references_renamed_parent` |
+| `void_rows` kept 1,024 names | It keeps 65,536. A bound remains, since a name never expires | `rowids/void_rowid_of_long_outbox_is_forgotten` |
 
 ## Tests
 
-`runner/generated_row_identity` numbers each inserted row in a model. `script/tests/runner/keys.rs` compares generated lists with the difference of two snapshots.
+`rowids/generated_row_identity` numbers each inserted row in a model. `script/tests/runner/keys.rs` compares generated lists with the difference of two snapshots.
 
 The first model failed in 41 of 80 histories on 0.3.0, and in 5 with key lists. All 5 were false conflicts, and the model now allows both causes:
 values decide after a rename through the extension, and a restore to a snapshot after the view does not undo a replacement.

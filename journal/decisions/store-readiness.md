@@ -3,7 +3,7 @@
 ## Problem
 The rolling disk replacement waits for `/health/ready` before the next disk. In 0.3.0, a store omitted every silent store from its
 comparison after `dead_timeout`. With a partition between the stores, each empty one was ready in turn, and every volume was lost
-(`losses/isolated_empty_store_is_ready`).
+(`storage/isolated_empty_store_is_ready`).
 
 ## Options
 An acknowledged object may have only two copies. Let the replaced store X have held one, and Y the other.

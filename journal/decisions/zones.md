@@ -89,7 +89,7 @@ So `cluster status` starts the comparison, at most once in 10 s per shard.
 | `crates/placement/src/membership/tests.rs` | Each voter set, when any joint change may be interrupted by another leader or assignment |
 | `crates/store/src/ranking.rs`, `crates/store/tests/store/zones.rs` | Repair under differing views; real stores without a zone |
 | `lazypage-simulation --zones` | Partitions, crashes and wipes of a zone, often in a joint change |
-| `losses/zone_loss_under_load`, `losses/existing_cluster_gains_zones`, `stores/largest_zone_is_replaced` | Real processes under write load; data of 0.3.0; a silent zone with four of six machines |
+| `zones/zone_loss_under_load`, `zones/existing_cluster_gains_zones`, `zones/largest_zone_is_replaced` | Real processes under write load; data of 0.3.0; a silent zone with four of six machines |
 
 200 seeds of `pages` had 495 zone faults and no violation. With the planner's rule but not that of the membership steps, 4 of 24 seeds failed.
 

@@ -70,9 +70,8 @@ from experiment import (
     Experiment,
 )
 from mutations import run_self_test
-from workload import DeviceConfig
-
 from network import SlowRelay
+from workload import DeviceConfig
 
 # A history in which one of these counts is 0 does not exercise the checker.
 REQUIRED_COUNTS = (

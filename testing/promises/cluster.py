@@ -16,7 +16,6 @@ from common import (
     get_zone,
     wait_until,
 )
-
 from network import PartitionProxy
 
 

@@ -4,6 +4,6 @@ Expected (P7.4): the update commits, since the refusal was reported.
 Fault: `close` overtakes the unawaited `markRefusalsReported` call, so the update is blocked.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

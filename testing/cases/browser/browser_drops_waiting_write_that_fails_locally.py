@@ -6,6 +6,6 @@ report. The writes before and after it commit.
 Requires Node.js, Chromium and a built bindings/browser. The steps are in the .mjs file.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

@@ -5,6 +5,6 @@ Fault: a browser limits only the instruction count of its run, whose time is qua
 Requires Node.js, Chromium and a built bindings/browser. The steps are in the .mjs file.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__, timeout=180)

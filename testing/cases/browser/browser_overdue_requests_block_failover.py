@@ -4,6 +4,6 @@ Expected: each sync fails over to a working endpoint.
 Fault: overdue requests hold the browser's six connections, so every sync gets `Unavailable`.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__, timeout=240)

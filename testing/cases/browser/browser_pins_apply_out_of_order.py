@@ -4,6 +4,6 @@ Expected (L2): the query of the last call is pinned.
 Fault: the first call replaces it when its pages arrive, so the read fails with NotResident.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

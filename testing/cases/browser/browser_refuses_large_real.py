@@ -3,6 +3,6 @@ Expected (C23): it is bound as that REAL, as 1e20 is.
 Fault: each number from 2^63 to 2^64 fails with InvalidArgument.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

@@ -8,6 +8,6 @@ and overwrites the other device's value. The resolved `checked` write throws Con
 Requires Node.js, Chromium and a built bindings/browser. The steps are in the .mjs file.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

@@ -5,6 +5,6 @@ Expected (C28, N1): the write commits, as at bb9feb3.
 Requires Node.js, Chromium and a built bindings/browser. The steps are in the .mjs file.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

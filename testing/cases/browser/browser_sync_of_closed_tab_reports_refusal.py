@@ -6,6 +6,6 @@ After the first tab has made that call itself, another update commits.
 Fault: the update changes the row of the other device.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

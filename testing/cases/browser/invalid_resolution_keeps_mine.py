@@ -3,6 +3,6 @@ Expected (K315): InvalidArgument, and the conflict stays.
 Fault: it acts as "mine", and overwrites the value of the other device.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

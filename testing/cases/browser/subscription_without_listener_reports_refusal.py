@@ -4,6 +4,6 @@ Expected (K316): the update is blocked, unless a listener has received the refus
 Fault: the update changes the row of the other device.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

@@ -3,6 +3,6 @@ Expected (K28): another tab can read the replica, as it can after that event.
 Fault: the owner keeps its lock and its files, so the read fails with Unavailable.
 """
 
-from support_browser import run_browser_case
+from support.browser import run_browser_case
 
 run_browser_case(__file__)

@@ -7,7 +7,7 @@ Fault: the second resolution commits, or is not told of the first.
 import shutil
 
 from support import Cluster, check_result, exit_with_status, upload_outbox
-from support_connectors import JOBS_SQL
+from support.connectors import JOBS_SQL
 
 cluster = Cluster()
 for name, condition, order in (

@@ -5,7 +5,7 @@ Fault: the conflict has no rows, so the manual's recovery cancels a job that has
 """
 
 from support import Cluster, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function, recover_commits
+from support.connectors import JOBS_SQL, call_function, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE booking(id INTEGER PRIMARY KEY AUTOINCREMENT, job_id INT, name TEXT);

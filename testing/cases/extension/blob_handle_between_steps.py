@@ -7,7 +7,7 @@ Fault: the read through the handle is not checked.
 import sqlite3
 
 from support import Cluster, build_series, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, open_offline_extension, recover_commits
 
 SETUP_SQL = f"""CREATE TABLE item(id INTEGER PRIMARY KEY);
     CREATE VIRTUAL TABLE area USING rtree(id, x, y);

@@ -8,7 +8,7 @@ import sqlite3
 from functools import partial
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import JOBS_SQL, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, open_offline_extension, recover_commits
 
 INSERT_SQL = "INSERT INTO note(body) VALUES (read_status())"
 

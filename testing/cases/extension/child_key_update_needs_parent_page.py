@@ -12,7 +12,7 @@ from support import (
     connect_extension,
     exit_with_status,
 )
-from support_connectors import call_function, recover_commits
+from support.connectors import call_function, recover_commits
 
 SETUP_SQL = f"""CREATE TABLE job(id INTEGER PRIMARY KEY, padding);
     CREATE TABLE line(job_id INT REFERENCES job, position INT, PRIMARY KEY (job_id, position))

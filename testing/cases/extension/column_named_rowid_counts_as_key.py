@@ -5,7 +5,7 @@ Fault: the manual's recovery commits the write, which misses the new match.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 cluster = Cluster()
 for column, key_sql, write_sql, inserted_value in [

@@ -5,7 +5,7 @@ Fault: COMMIT runs the query to its end, without the progress handler, and does 
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status, start_call, wait_until
-from support_connectors import open_resident_extension
+from support.connectors import open_resident_extension
 
 SETUP_SQL = """CREATE TABLE part(id INTEGER PRIMARY KEY, parent_id); CREATE TABLE log(body);
     INSERT INTO part VALUES (1, 2), (2, 3), (3, 4), (4, 3)"""

@@ -10,7 +10,7 @@ import itertools
 import sqlite3
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, open_offline_extension, recover_commits
 
 SETUP_SQL = f"""{JOBS_SQL} CREATE TABLE tag(code TEXT PRIMARY KEY, status) WITHOUT ROWID;
     INSERT INTO tag VALUES ('a', 'open'); CREATE INDEX by_body ON note(lower(body))"""

@@ -5,7 +5,7 @@ Fault: no row is listed, so the documented recovery commits the outdated total.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE job(id INTEGER PRIMARY KEY, owner, hours);
     INSERT INTO job VALUES (101, 7, 4), (102, 7, 1), (103, NULL, 9);

@@ -5,7 +5,7 @@ Fault: each sync refuses the write again, as a conflict without rows.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 DELETE_SQL = "UPDATE job SET status = 'done' WHERE id = 101; DELETE FROM job WHERE id = 102"
 OLD_NOTE_SQL = "INSERT INTO note VALUES (5, 102, 'old');"

@@ -5,7 +5,7 @@ Fault: the columns of every constraint that could have failed are compared in al
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import JOBS_SQL, run_offline_race
+from support.connectors import JOBS_SQL, run_offline_race
 
 SETUP_SQL = """
     CREATE UNIQUE INDEX job_by_title ON job(title);

@@ -5,7 +5,7 @@ Fault: it returns the old snapshot, as all later reads do.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import read_after_locking_pragma
+from support.connectors import read_after_locking_pragma
 
 cluster = Cluster()
 for name, mode in (("control: NORMAL", "NORMAL"), ("EXCLUSIVE", "EXCLUSIVE")):

@@ -12,7 +12,7 @@ import contextlib
 
 import lazypage
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL
+from support.connectors import JOBS_SQL
 
 DELETE_SQL = "DELETE FROM note WHERE job_id = ?"
 UPDATE_SQL = "UPDATE note SET body = 'mine' WHERE job_id = ?"

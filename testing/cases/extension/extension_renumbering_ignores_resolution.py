@@ -8,7 +8,7 @@ rowid is taken. The call succeeds, and the device's own row commits.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 INSERT_SQL = "INSERT INTO job(title, status) VALUES (?, 'open')"
 

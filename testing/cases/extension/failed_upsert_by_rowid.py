@@ -5,7 +5,7 @@ Fault: the transaction commits without a conflict.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE stock({}quantity, capacity, CHECK (quantity <= capacity));
     CREATE TABLE note(body); INSERT INTO stock(rowid, quantity, capacity) VALUES (1, 1, 2);"""

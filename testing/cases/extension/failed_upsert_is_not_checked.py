@@ -5,7 +5,7 @@ Fault: the conflict has no rows, so the manual's recovery commits without the st
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE part(id INTEGER PRIMARY KEY, code UNIQUE, quantity, reserved, CHECK (quantity >= reserved));

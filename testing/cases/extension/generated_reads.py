@@ -16,7 +16,7 @@ from contextlib import closing
 from dataclasses import dataclass
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """PRAGMA page_size = 512;
     CREATE TABLE job(id INTEGER PRIMARY KEY, code TEXT UNIQUE, status TEXT COLLATE NOCASE,

@@ -6,7 +6,7 @@ Fault: `void_moved_rowids` takes the "03" of the date for the rowid, and voids t
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE job(id INTEGER PRIMARY KEY, title, due_date);
     CREATE TABLE note(id INTEGER PRIMARY KEY);

@@ -7,7 +7,7 @@ the trigger belongs to a view, or if an INSERT trigger ran for a REPLACE, which 
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE slot(id INTEGER PRIMARY KEY, hour INTEGER UNIQUE);

@@ -7,7 +7,7 @@ including the UPDATE of job 101, which bb9feb3 commits.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 cluster = Cluster()
 for name, rowid in (("control: another rowid", "200"), ("the deleted row's rowid", "NULL")):

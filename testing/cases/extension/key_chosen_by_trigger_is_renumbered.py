@@ -6,7 +6,7 @@ Expected: (C34, K228) `mine` does not renumber a key that the application chose.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE total(day INTEGER PRIMARY KEY, amount); INSERT INTO total VALUES (20270107, 10);

@@ -5,7 +5,7 @@ Fault: no row is listed, so the documented recovery commits, and the new row is 
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 cluster = Cluster()
 for name, kind, column_sql in (

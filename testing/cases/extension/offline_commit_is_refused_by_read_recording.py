@@ -8,7 +8,7 @@ Fault: it fails with SQLITE_IOERR.
 import sqlite3
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function
+from support.connectors import JOBS_SQL, call_function
 
 OFFLINE_SQL = "PRAGMA integrity_check; SELECT lazypage_set_offline(1)"
 cluster = Cluster()

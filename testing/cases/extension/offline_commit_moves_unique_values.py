@@ -7,7 +7,7 @@ Fault: the COMMIT fails with "UNIQUE constraint failed".
 import sqlite3
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 SETUP_SQL = """CREATE TABLE stop(id INTEGER PRIMARY KEY, position {}, note TEXT) {};
     INSERT INTO stop VALUES (1, 1, ''), (2, 2, ''), (3, 3, '')"""

@@ -8,7 +8,7 @@ that number.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import JOBS_SQL, run_offline_race
+from support.connectors import JOBS_SQL, run_offline_race
 
 SAVE_SQL = """BEGIN; DELETE FROM part WHERE quantity > 0;
     INSERT INTO part VALUES ('hose', 2), ('seal', 1); COMMIT"""

@@ -5,7 +5,7 @@ Fault: they fail.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension
+from support.connectors import call_function, open_offline_extension
 
 SETUP_SQL = """PRAGMA auto_vacuum = {}; CREATE TABLE note(body);
     CREATE TABLE setting(auto_vacuum, dbstat); INSERT INTO setting VALUES (1, 2), (3, 4)"""

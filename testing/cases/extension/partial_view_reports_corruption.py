@@ -5,7 +5,7 @@ Fault: the checks report corruption, and `auto_vacuum` is 0.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension
+from support.connectors import JOBS_SQL, call_function, open_offline_extension
 
 MESSAGE = "the statement examines pages, and queued writes lack some"
 QUERIES = ["PRAGMA integrity_check", "PRAGMA quick_check(5)", "SELECT * FROM pragma_quick_check"]

@@ -5,7 +5,7 @@ Fault: it reports corruption.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension
+from support.connectors import JOBS_SQL, call_function, open_offline_extension
 
 cluster = Cluster()
 for name, has_own_trace in (("control: no callback", False), ("own trace", True)):

@@ -5,7 +5,7 @@ Fault: the conflict has no rows, so the manual's recovery commits an invoice wit
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 SETUP_SQL = """
     CREATE TABLE rate(kind TEXT PRIMARY KEY, amount INT);

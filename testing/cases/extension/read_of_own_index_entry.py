@@ -5,7 +5,7 @@ Fault: the outdated value commits, because the entry of the base is unchanged.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 SETUP_SQL = """CREATE TABLE line(id INTEGER PRIMARY KEY, quantity, price); CREATE TABLE report(value);
     INSERT INTO line VALUES (1, 0, 5);"""

@@ -8,7 +8,7 @@ cc8123e: the RELEASE ends the transaction and discards its reads. The cancellati
 
 import lazypage
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL
+from support.connectors import JOBS_SQL
 
 FAILING_INSERT_SQL = "INSERT INTO job(id) VALUES (102)"
 

@@ -6,7 +6,7 @@ Fault: the kept read fails each later write, or in `script` mode the RELEASE.
 
 import lazypage
 from support import MODES, Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL
+from support.connectors import JOBS_SQL
 
 WRITES = {
     "control: added column": ("SELECT body FROM note", "ALTER TABLE note ADD author"),

@@ -10,7 +10,7 @@ rowid is taken. Their note stays as it is.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = JOBS_SQL + "INSERT INTO note VALUES (6, 101, 'first'), (7, 101, 'second');"
 MOVE_SQL = """BEGIN; INSERT INTO job(title) VALUES ('mine');

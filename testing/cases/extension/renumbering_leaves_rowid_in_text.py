@@ -6,7 +6,7 @@ committed document names the other device's job.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = JOBS_SQL + "CREATE TABLE route(name TEXT PRIMARY KEY, job_ids TEXT) WITHOUT ROWID;"
 QUERY = "SELECT title FROM route, json_each(job_ids) AS item JOIN job ON job.id = item.value"

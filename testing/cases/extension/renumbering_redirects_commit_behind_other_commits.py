@@ -9,7 +9,7 @@ Fault: it is renumbered, and deletes or updates the job 'mine'. No conflict list
 import contextlib
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function, recover_commits
+from support.connectors import JOBS_SQL, call_function, recover_commits
 
 OFFLINE_SQL = "PRAGMA integrity_check; SELECT lazypage_set_offline(1)"
 QUERY = "SELECT title, status FROM job WHERE id > 102 ORDER BY title"

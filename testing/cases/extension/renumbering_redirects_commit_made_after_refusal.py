@@ -12,7 +12,7 @@ this.
 import contextlib
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function, recover_commits
+from support.connectors import JOBS_SQL, call_function, recover_commits
 
 OFFLINE_SQL = "PRAGMA integrity_check; SELECT lazypage_set_offline(1)"
 QUERY = """SELECT title, status, body FROM job LEFT JOIN note ON job_id = job.id

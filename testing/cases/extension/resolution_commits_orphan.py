@@ -5,7 +5,7 @@ Fault: only the values that the COMMIT adds have a guard, so the volume fails `f
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE job(id INTEGER PRIMARY KEY, code TEXT UNIQUE);

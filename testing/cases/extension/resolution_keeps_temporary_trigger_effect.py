@@ -5,7 +5,7 @@ Fault: the note 'done' commits, although the job never had that status.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 TRIGGER_SQL = """TRIGGER log_status AFTER UPDATE OF status ON job WHEN new.status = 'done'
     BEGIN INSERT INTO note(job_id, body) VALUES (new.id, new.status); END"""

@@ -7,7 +7,7 @@ Fault: no row is listed, and the write commits on the stale read.
 import sqlite3
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE invoice(id INTEGER PRIMARY KEY, rate CHECK (rate > 0), total);
     INSERT INTO invoice VALUES (1, 10, 0), (2, 10, 0), (3, 10, 0), (4, 10, 0);

@@ -7,7 +7,7 @@ Fault: the resolution is refused, or commits an effect of the omitted value.
 import json
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE job(id INTEGER PRIMARY KEY, title, status);
     CREATE TABLE note(id INTEGER PRIMARY KEY, body);

@@ -6,7 +6,7 @@ Fault: a total lacks the other device's line.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE invoice(id INTEGER PRIMARY KEY, total) {options};
     CREATE TABLE line(id INTEGER PRIMARY KEY, invoice_id, amount, version DEFAULT 0);

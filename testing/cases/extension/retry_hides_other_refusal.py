@@ -6,7 +6,7 @@ Fault: `lazypage_retry` marks every refusal as reported, and the DELETE removes 
 """
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function
+from support.connectors import JOBS_SQL, call_function
 
 cluster = Cluster()
 for name, expression in [

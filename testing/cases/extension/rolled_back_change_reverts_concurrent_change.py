@@ -6,7 +6,7 @@ Fault: the rolled-back change counts as an assignment, so `mine` restores the st
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = f"""{JOBS_SQL}
     CREATE TABLE part(job_id REFERENCES job DEFERRABLE INITIALLY DEFERRED);

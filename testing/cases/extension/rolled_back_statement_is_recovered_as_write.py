@@ -9,7 +9,7 @@ the UPDATE of job 102.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 NOTE_SQL = "INSERT INTO note VALUES (1, 101, 'leak')"
 DELETE_SQL = "DELETE FROM job WHERE id = 101"

@@ -6,7 +6,7 @@ Fault: it lists none, so the documented recovery commits a value from the outdat
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE reading(meter TEXT PRIMARY KEY, value);

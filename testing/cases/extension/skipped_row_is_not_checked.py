@@ -5,7 +5,7 @@ Fault: the conflict has no rows, so the manual's recovery commits. The ignored r
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import open_offline_extension, recover_commits
+from support.connectors import open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE job(id INTEGER PRIMARY KEY, status TEXT, code TEXT UNIQUE);

@@ -5,7 +5,7 @@ Fault: it lists the unrelated row as a read.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import JOBS_SQL, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, open_offline_extension, recover_commits
 
 UPDATE_SQL = "UPDATE job SET title = 'valve' WHERE id = 101"
 UPSERT_SQL = f"""INSERT INTO job(id, status) VALUES (101, 'open') ON CONFLICT (id)

@@ -5,7 +5,7 @@ Fault: the supplied total commits with a copy of the device's own total.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """CREATE TABLE line(id INTEGER PRIMARY KEY, amount);
     CREATE TABLE summary(id INTEGER PRIMARY KEY, total); INSERT INTO summary VALUES (1, 0);

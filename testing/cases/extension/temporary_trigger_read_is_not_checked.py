@@ -6,7 +6,7 @@ Fault: the conflict has no rows, so the manual's recovery commits an invoice wit
 """
 
 from support import Cluster, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function, recover_commits
+from support.connectors import JOBS_SQL, call_function, recover_commits
 
 SETUP_SQL = (
     "CREATE TABLE rate(amount INT); INSERT INTO rate VALUES (10); CREATE TABLE invoice(amount INT);"

@@ -5,7 +5,7 @@ Fault: the copy 'done' commits, although the job never had that status.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
+from support.connectors import JOBS_SQL, call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = "ALTER TABLE job ADD copy; CREATE TABLE log(body PRIMARY KEY) WITHOUT ROWID"
 COPIES_SQL = "SELECT body FROM note UNION SELECT body FROM log UNION SELECT copy FROM job"

@@ -7,7 +7,7 @@ Fault: the conflict has no rows, and the job's edit commits without its mark.
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import JOBS_SQL, run_offline_race
+from support.connectors import JOBS_SQL, run_offline_race
 
 SETUP_SQL = """
     CREATE TABLE export_state(job_id INTEGER PRIMARY KEY, is_dirty INT) {};

@@ -6,7 +6,7 @@ Fault: only the net change of a row selects triggers, so the conflict has no row
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 SETUP_SQL = """
     CREATE TABLE rate(kind TEXT PRIMARY KEY, amount INT, use_count INT DEFAULT 0);

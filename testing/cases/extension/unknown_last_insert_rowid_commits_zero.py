@@ -14,7 +14,7 @@ from support import (
     exit_with_status,
     upload_outbox,
 )
-from support_connectors import JOBS_SQL
+from support.connectors import JOBS_SQL
 
 SETUP_SQL = "CREATE TABLE tag(name TEXT PRIMARY KEY) WITHOUT ROWID; CREATE TABLE photo(job_id);"
 cluster = Cluster()

@@ -5,7 +5,7 @@ Fault: nothing is committed, queued or reported.
 """
 
 from support import Cluster, check_result, connect_extension, exit_with_status
-from support_connectors import call_function
+from support.connectors import call_function
 
 SETUP_SQL = "CREATE TABLE photo AS SELECT 'roof' AS name, zeroblob(500000) AS content"
 cluster = Cluster()

@@ -10,7 +10,7 @@ as text whose REAL parameters have 15 digits. bb9feb3 keeps none of these writes
 import sqlite3
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import JOBS_SQL, call_function, open_offline_extension
+from support.connectors import JOBS_SQL, call_function, open_offline_extension
 
 SETUP_SQL = "CREATE TABLE reading(value); INSERT INTO reading VALUES (zeroblob(2))"
 INSERT_SQL = "INSERT INTO reading VALUES (?), (0) RETURNING rowid"

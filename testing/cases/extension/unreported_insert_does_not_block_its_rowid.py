@@ -7,7 +7,7 @@ Fault: it deletes the other device's row.
 """
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function
+from support.connectors import JOBS_SQL, call_function
 
 SEARCH_SQL = "CREATE VIRTUAL TABLE search USING fts5(title);"
 INSERT_TRIGGER_SQL = """CREATE TRIGGER index_job AFTER INSERT ON job

@@ -5,7 +5,7 @@ Fault: it is refused, because the rows "include the effects" of a trigger.
 """
 
 from support import Cluster, capture_error, check_result, connect_extension, exit_with_status
-from support_connectors import JOBS_SQL, call_function, recover_commits
+from support.connectors import JOBS_SQL, call_function, recover_commits
 
 UPDATE_SQL = "UPDATE job SET title = 'valve', status = 'done' WHERE id = 101"
 INSERT_SQL = "INSERT INTO note(body) VALUES ('a')"

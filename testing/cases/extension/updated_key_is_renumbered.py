@@ -5,7 +5,7 @@ cc8123e, bb9feb3: only an INSERT can mark a key as supplied. "mine" commits the 
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status
-from support_connectors import call_function, open_offline_extension, recover_commits
+from support.connectors import call_function, open_offline_extension, recover_commits
 
 SETUP_SQL = """
     CREATE TABLE booking(day INTEGER PRIMARY KEY, customer TEXT);

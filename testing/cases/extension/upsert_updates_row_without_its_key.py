@@ -5,7 +5,7 @@ Fault: the conflict has no rows, and the manual's recovery overwrites the row th
 """
 
 from support import Cluster, check_result, exit_with_status
-from support_connectors import run_offline_race
+from support.connectors import run_offline_race
 
 SETUP_SQL = """
     CREATE TABLE stock(id INTEGER PRIMARY KEY, code TEXT UNIQUE, quantity INT);

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support import build_series, check_result, describe_exit, exit_with_status
-from support_storage import TunedCluster, start_faulty_s3_mock
+from support.storage import TunedCluster, start_faulty_s3_mock
 
 
 def import_other_volume(cluster):

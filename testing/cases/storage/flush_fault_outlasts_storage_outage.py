@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import lazypage
 from support import check_result, exit_with_status, start_call, wait_until
-from support_storage import TunedCluster, start_faulty_s3_mock
+from support.storage import TunedCluster, start_faulty_s3_mock
 
 
 def write_repeatedly(replica: lazypage.Replica) -> None:

@@ -9,7 +9,7 @@ import os
 import time
 
 from support import check_result, compile_library, describe_exit, exit_with_status, wait_until
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 MIB = 1 << 20
 SHIM_SOURCE = r"""

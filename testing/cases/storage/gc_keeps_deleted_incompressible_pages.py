@@ -10,7 +10,7 @@ import sqlite3
 import time
 
 from support import build_series, check_result, exit_with_status
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 cluster = TunedCluster('retention = "1s"\nlease = "5s"')
 

@@ -8,7 +8,7 @@ execution stages under a new random id and never drops its chunks, so the volume
 import time
 
 from support import capture_error, check_result, exit_with_status, start_call, wait_until
-from support_storage import TunedCluster, start_faulty_s3_mock
+from support.storage import TunedCluster, start_faulty_s3_mock
 
 s3_mock = start_faulty_s3_mock()
 s3_mock.inject_fault = lambda handler: time.sleep(0.2) if handler.command == "PUT" else None

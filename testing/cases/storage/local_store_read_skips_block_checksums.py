@@ -10,7 +10,7 @@ import os
 import time
 
 from support import check_result, describe_exit, exit_with_status
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 PAGE_COUNT, OFFSET, LENGTH = 16, 32 << 10, 16 << 10
 

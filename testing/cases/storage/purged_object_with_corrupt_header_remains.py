@@ -8,7 +8,7 @@ import os
 import time
 
 from support import check_result, exit_with_status, wait_until
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 cluster = TunedCluster('[store_tuning]\ndead_timeout = "3s"')
 for name, is_damaged in (("control: intact headers", False), ("damaged headers", True)):

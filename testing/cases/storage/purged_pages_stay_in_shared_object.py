@@ -10,7 +10,7 @@ import os
 import time
 
 from support import check_result, exit_with_status, wait_until
-from support_storage import TunedCluster, start_faulty_s3_mock
+from support.storage import TunedCluster, start_faulty_s3_mock
 
 s3_mock = start_faulty_s3_mock()
 cluster = TunedCluster(s3_mock=s3_mock)

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support import check_result, describe_exit, exit_with_status
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 VOLUMES = [f"jobs{number}" for number in range(12)]
 

@@ -17,7 +17,7 @@ from support import (
     start_call,
     wait_until,
 )
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 SHIM_SOURCE = r"""
 #define _GNU_SOURCE

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from support import check_result, compile_library, exit_with_status, wait_until
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 SHIM_SOURCE = r"""
 #define _GNU_SOURCE

@@ -8,7 +8,7 @@ import json
 import subprocess
 
 from support import check_result, describe_exit, exit_with_status
-from support_storage import TunedCluster
+from support.storage import TunedCluster
 
 for name, flush_bytes in (("control: flush_bytes = 1", 1), ("flush_bytes = 0", 0)):
     try:
