@@ -120,6 +120,8 @@ pub struct PageCache {
     journal: Journal,
     page_file: Box<dyn DeviceFile>,
     has_unsynced_pages: bool,
+    /// The slots that have been written, or have matched their checksums, since the cache was opened.
+    verified_slots: PageSet,
     byte_limit: u64,
 }
 
@@ -142,7 +144,14 @@ impl PageCache {
             }
             state.apply_record(record);
         }
-        let mut cache = Self { state, journal, page_file, has_unsynced_pages: true, byte_limit };
+        let mut cache = Self {
+            state,
+            journal,
+            page_file,
+            has_unsynced_pages: true,
+            verified_slots: PageSet::default(),
+            byte_limit,
+        };
         cache.set_identity(identity)?;
         cache.shrink_to_limit();
         Ok(cache)
@@ -188,13 +197,32 @@ impl PageCache {
     /// Reads the page as of `lsn` into `page`. Returns `false` on a miss.
     pub fn read_page(&mut self, index: PageIndex, lsn: Lsn, page: &mut [u8]) -> bool {
         let Some((key, entry)) = self.state.index.find_visible(index, lsn) else { return false };
+        self.read_entry(key, entry, page)
+    }
+
+    /// Reads the slot of `entry` into `page`. Removes `key` if the checksum differs.
+    fn read_entry(&mut self, key: PageVersion, entry: Entry, page: &mut [u8]) -> bool {
         let offset = u64::from(entry.slot) * page.len() as u64;
         let is_intact = self.page_file.read_at(offset, page).is_ok()
             && compute_checksum(page) == entry.checksum;
-        if !is_intact {
+        if is_intact {
+            self.verified_slots.insert(entry.slot);
+        } else {
             self.state.index.remove(key);
         }
         is_intact
+    }
+
+    /// Makes sure that the newest resident version of each of `pages` is readable, by removing
+    /// those that are not. After a power loss, the index can list a page whose slot was not written.
+    pub(crate) fn remove_unreadable_versions(&mut self, pages: &PageSet) {
+        let mut page = vec![0; self.state.get_page_bytes()];
+        for index in pages.iter() {
+            while let Some((key, entry)) = self.state.index.find_newest(index)
+                && !self.verified_slots.contains(entry.slot)
+                && !self.read_entry(key, entry, &mut page)
+            {}
+        }
     }
 
     /// Stores `pages`, which are visible at `lsn`.
@@ -220,6 +248,7 @@ impl PageCache {
             let contents = contents.collect::<Vec<_>>().concat();
             self.page_file.write_at(u64::from(run[0]) * page_bytes, &contents)?;
         }
+        self.verified_slots.extend(slots.iter().copied());
         let entries = pages.iter().zip(slots).map(|(page, slot)| {
             let key = (page.index, page.version);
             let verified_lsn = self.state.index.get_verified_lsn(key).unwrap_or(0).max(lsn);
@@ -262,6 +291,7 @@ impl PageCache {
                 && self.page_file.read_at(u64::from(old_slot) * page_bytes, &mut page).is_ok()
                 && self.page_file.write_at(u64::from(entry.slot) * page_bytes, &page).is_ok()
             {
+                self.verified_slots.remove(entry.slot);
                 self.state.index.insert(key, entry);
             }
         }

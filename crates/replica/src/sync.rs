@@ -102,6 +102,11 @@ impl ReplicaState {
         let mut declared = self.list_pages_to_declare();
         // Pages of earlier attempts that were cut off.
         *declared |= &*self.cache.list_pages_after(self.get_lsn(), (MAX_HELD_PAGES / 2) as usize);
+        let has_large_pins = self.has_large_pins();
+        if !has_large_pins && !self.ledger.pins.is_empty() {
+            // The reply omits declared pages, and the replica moves without running its pins.
+            self.cache.remove_unreadable_versions(&declared);
+        }
         let held = self.declare_held_pages(&declared, u64::MAX);
         let held_count: u64 = held.iter().map(|group| group.pages.len()).sum();
         let has_undeclared = self
@@ -110,7 +115,6 @@ impl ReplicaState {
             .iter()
             .any(|index| !declared.contains(index));
 
-        let has_large_pins = self.has_large_pins();
         let pins = self.ledger.pins.iter().filter(|_| !has_large_pins);
         let mut named_scripts: Vec<_> =
             pins.map(|(name, pin)| (Some(name.clone()), pin.clone())).collect();

@@ -82,6 +82,11 @@ impl Index {
         (self.resolve_lsn(entry.validity) >= lsn).then_some((key, entry))
     }
 
+    /// Returns the newest resident version of the page `index`.
+    pub fn find_newest(&mut self, index: PageIndex) -> Option<(PageVersion, Entry)> {
+        self.entries.find_newest(index, Lsn::MAX).map(|(key, entry)| (key, *entry))
+    }
+
     fn resolve_lsn(&self, validity: Validity) -> Lsn {
         match validity {
             Validity::Until(lsn) | Validity::Superseded(lsn) => lsn,

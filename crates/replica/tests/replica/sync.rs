@@ -129,6 +129,30 @@ fn sync_that_began_before_a_pin_does_not_move_the_replica() {
     assert!(!state.needs_pin_trace(&attempt));
 }
 
+proptest! {
+    /// A power loss keeps the index records of an interrupted sync, and only some of its pages.
+    #[test]
+    fn sync_with_pins_declares_only_readable_pages(
+        lost_slots in prop::collection::btree_set(0..12usize, 1..12),
+    ) {
+        let store = MemoryStore::default();
+        let mut state = open_state(&store);
+        state.set_pin("jobs", Some(Default::default())).unwrap();
+        run_sync(&mut state, 1, &Vec::from_iter(0..6));
+        drop(receive_sync(&mut state, 2, &Vec::from_iter(3..9)));
+        let mut files = store.copy_files();
+        for slot in lost_slots {
+            files.get_mut("pages").unwrap()[slot * PAGE_BYTES..][..PAGE_BYTES].fill(0xee);
+        }
+        let mut state = open_state(&MemoryStore::from_files(files));
+        for group in state.start_sync(9, 0, &[]).0.prefetch.held {
+            for index in group.pages.iter() {
+                prop_assert!(read_page(&mut state, index, group.lsn).is_some(), "page {index}");
+            }
+        }
+    }
+}
+
 #[test]
 fn delta_is_applied_only_to_its_own_base() {
     let mut state = open_state(&MemoryStore::default());
