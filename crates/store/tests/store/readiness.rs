@@ -83,6 +83,12 @@ async fn intact_store_is_ready_beside_one_dead_store_but_not_two() {
 async fn put_does_not_count_a_copy_on_a_disk_that_was_replaced_meanwhile() {
     let mut cluster = TestCluster::start(2).await;
     partition_stores(&mut cluster, &[(0, 1)]).await;
+    // A client that has reached no store since their restarts would fail the put before sending it.
+    wait_until(async || {
+        let reports = cluster.client.list_stores().await;
+        reports.is_ok_and(|reports| reports.iter().all(|report| report.status.is_some()))
+    })
+    .await;
     cluster.stores[1].proxy.is_paused.send_replace(true);
     let client = cluster.client.clone();
     let put = tokio::spawn(async move { client.put(&build_path(0), "content".into()).await });
