@@ -49,6 +49,7 @@ def check_start_of_node3(name: str, is_old: bool) -> None:
         deployment.start_machine(machine_id)
     time.sleep(10)  # Its recovery, and elections.
     if is_upgrade:  # No leader has demoted node3.
+        assert not deployment.is_node_ready(3)
         # A command that reaches node3 itself is refused, since that node runs.
         deployment.kill_machines(3)
         deployment.start_machine(3, "--role=store")
