@@ -34,6 +34,6 @@ So each such change is the result of code that a fully authorized token has stor
 definer's rights. The committed rows are those that plain SQLite gives for the same statement. Skipping the trigger would be a wrong answer.
 Refusing it would refuse every write to a table with an audit trigger or a full-text index, unless the token could also forge those tables.
 
-The proof does not cover a statement with a conflict clause, which also applies inside its triggers (K435).
+A statement's conflict clause also applies inside its triggers, and is checked there (K435).
 
 `security/k30_token_limits` asserts point 3 for triggers, and that the owner's trigger runs.

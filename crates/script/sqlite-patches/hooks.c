@@ -29,6 +29,9 @@ struct LazypageHooks {
   /* Returns whether it has set offset_s. */
   int (*find_utc_offset)(void *, i64 unix_time_s, int *offset_s);
   int (*is_undecided_number)(void *, i64 integer);
+  /* See inherited_clause.c. `resolution` is SQLITE_FAIL, SQLITE_REPLACE, or 0 for any other. */
+  void (*report_overridden_conflict)(void *, const char *table, int is_update, int resolution,
+                                     const i64 *virtual_rowid);
 };
 
 void lazypage_sqlite3_set_hooks(sqlite3 *db, const LazypageHooks *hooks) {

@@ -82,6 +82,7 @@ static int lazypage_check_resident_rows(Vdbe *p, const Op *pOp){
   int isUpdate = pOp[1].opcode==OP_IdxRowid && pOp[2].opcode==OP_Eq;
   const Op *pHalt = pOp + (isUpdate ? 3 : 1);
   const Mem *pOwnRowid = isUpdate ? &p->aMem[pOp[2].p3] : 0;
+  if( lazypageIsConflictReport(pHalt) ) pHalt++;
   if( pHalt->opcode!=OP_Halt || !lazypage_find_resident_duplicate(p, pOp, pOwnRowid) ) return -1;
   return (int)(pHalt - p->aOp);
 }

@@ -93,6 +93,8 @@ pub struct TrackedStatement {
     pub virtual_inputs: VirtualInputs,
     /// Whether it or one of its triggers has changed a row.
     pub has_changed_row: bool,
+    /// The rowids that its own REPLACE has deleted. Empty unless the token lists tables.
+    pub replaced_rowids: BTreeSet<i64>,
     /// See [`Step::uses_version2_rules`](crate::transaction::Step::uses_version2_rules).
     uses_version2_rules: bool,
     is_direct_virtual_update: bool,
@@ -106,6 +108,7 @@ impl TrackedStatement {
             uses_version2_rules: comparison.as_ref().is_some_and(|it| it.uses_version2_rules),
             virtual_inputs: VirtualInputs::default(),
             has_changed_row: false,
+            replaced_rowids: BTreeSet::new(),
             schema,
             accesses,
             comparison,
@@ -239,6 +242,12 @@ impl ChangeTracker {
             let action =
                 if new_rowid.is_some() { TableAction::Update } else { TableAction::Delete };
             check_table_permission(self.permissions.as_ref(), action, &table.name)?;
+            if self.permissions.is_some()
+                && action == TableAction::Delete
+                && accesses.target.as_ref().is_some_and(|(verb, _)| *verb != action)
+            {
+                statement.replaced_rowids.extend(old_rowid.filter(|_| table.has_rowid));
+            }
         }
         // An index that triggers maintain follows the rows that it is derived from.
         let is_checked = statement.comparison.is_some()

@@ -12,6 +12,7 @@ mod connection;
 mod digest;
 mod effects;
 mod identity;
+mod inherited_clause;
 mod keys;
 mod lexer;
 mod options;

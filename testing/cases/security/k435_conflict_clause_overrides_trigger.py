@@ -1,6 +1,6 @@
 """K435. Input: an insert-only token inserts a row with a conflict clause. A trigger copies that row's
 key into an audit table, which already has it.
-Expected: the write fails, as it does without the clause.
+Expected: the write fails, as it does without the clause. With an unused key, it commits.
 Fault: OR REPLACE overwrites the audit row, and OR IGNORE commits without one.
 """
 
@@ -23,4 +23,12 @@ for guard_sql, clause in itertools.product([GUARD_SQL, ""], ["", "OR REPLACE", "
     rows = cluster.read_committed_rows(volume, "SELECT * FROM audit UNION ALL SELECT * FROM note")
     prefix = "control: " if guard_sql or not clause else ""
     check_result(f"{prefix}INSERT {clause}", rows == [(1, "original")], rows)
+    device = cluster.open_replica(volume, create_client(volume, "submit", "--allow-insert", "note"))
+    device.execute(f"INSERT {clause} INTO note VALUES (2, 'new')", mode="script")
+    rows = cluster.read_committed_rows(
+        volume, "SELECT name FROM audit UNION ALL SELECT name FROM note"
+    )
+    check_result(
+        f"control: INSERT {clause} of an unused key", sorted(rows) == [(1,), (2,), (2,)], rows
+    )
 exit_with_status()

@@ -3,10 +3,11 @@
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
 use lazypage_core::script::{Counters, InsertOrigin, Setting, Settings, Value};
-use lazypage_core::{Result, error};
+use lazypage_core::{Result, TableAction, error};
 
 use super::{CallbackState, Handle, ValueRef, ffi};
 use crate::changes::VirtualUpdate;
+use crate::inherited_clause::{OverriddenConflict, Resolution};
 
 const ROWID_NATIVE: c_int = 0;
 const ROWID_CHOSEN: c_int = 1;
@@ -34,6 +35,8 @@ struct Hooks {
     ),
     find_utc_offset: unsafe extern "C" fn(*mut c_void, i64, *mut c_int) -> c_int,
     is_undecided_number: unsafe extern "C" fn(*mut c_void, i64) -> c_int,
+    report_overridden_conflict:
+        unsafe extern "C" fn(*mut c_void, *const c_char, c_int, c_int, Option<&i64>),
 }
 
 static HOOKS: Hooks = Hooks {
@@ -42,6 +45,7 @@ static HOOKS: Hooks = Hooks {
     report_virtual_update,
     find_utc_offset,
     is_undecided_number,
+    report_overridden_conflict,
 };
 
 unsafe extern "C" {
@@ -278,6 +282,31 @@ unsafe extern "C" fn report_virtual_update(
         }),
         None => Err(error!(LimitExceeded, "cannot load a changed row of {table}")),
     };
+    result.unwrap_or_else(|error| state.record_error(error));
+}
+
+unsafe extern "C" fn report_overridden_conflict(
+    data: *mut c_void,
+    table: *const c_char,
+    is_update: c_int,
+    resolution: c_int,
+    virtual_rowid: Option<&i64>,
+) {
+    // SAFETY: `data` is the state, and `table` is NUL-terminated.
+    let (state, table) =
+        unsafe { (&*data.cast::<CallbackState>(), CStr::from_ptr(table).to_string_lossy()) };
+    let conflict = OverriddenConflict {
+        table: &table,
+        action: if is_update != 0 { TableAction::Update } else { TableAction::Insert },
+        resolution: match resolution {
+            libsqlite3_sys::SQLITE_FAIL => Resolution::EndStatement,
+            libsqlite3_sys::SQLITE_REPLACE => {
+                Resolution::DeleteRow { virtual_rowid: virtual_rowid.copied() }
+            }
+            _ => Resolution::AlterWrite,
+        },
+    };
+    let result = conflict.check_permissions(&state.tracker.borrow());
     result.unwrap_or_else(|error| state.record_error(error));
 }
 

@@ -6,6 +6,7 @@ mod columns;
 mod decoding;
 mod execution;
 mod index_ranges;
+mod inherited_clause;
 mod inputs;
 mod insert_sources;
 mod keys;
