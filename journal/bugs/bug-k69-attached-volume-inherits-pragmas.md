@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: fixed. The VFS now reports page accesses: [extension-page-accesses.md](../decisions/extension-page-accesses.md).
+Status: fixed ([extension-page-accesses.md](../decisions/extension-page-accesses.md)), with a proof that the snapshot of a kept lock is no wrong answer
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
@@ -52,3 +52,30 @@ Setting a trace disables the profile callback until the next lock: `extension/k6
 ## Failed attempt
 The progress handler of K12 was made to restore the mode whenever the newest statement is that pragma. The case then passed. The snapshot still
 stayed if the application prepared another statement before the pragma's last step, or set its own progress handler, so this was not kept.
+
+## Why a kept lock gives no wrong answer
+One sequence remains. The application has replaced the trace, and sets `locking_mode = EXCLUSIVE` while it reads an attached volume.
+SQLite then keeps its lock after COMMIT. Statements that read only page 0 still succeed: header pragmas, and a small `sqlite_schema`.
+After `locking_mode = NORMAL`, so does the one transaction at whose end SQLite releases the lock. They show the snapshot of that lock.
+
+1. A connection chooses its snapshot when SQLite takes the SHARED lock, and keeps it until SQLite releases that lock. COMMIT
+   never implied the release: an open cursor keeps the lock too, and so the snapshot, also on a plain file in WAL mode.
+2. The pragma is SQLite's request to keep the lock. It returns `exclusive`, so the application knows that the request was granted.
+   SQLite also documents that NORMAL releases the lock only at the next access. The read has therefore not ended.
+3. Every result during that read comes from its one committed snapshot, since `Database::snapshot` changes only at a lock or an own commit.
+   It equals the result beside an open cursor. The extension only adds errors, for reads of other pages once the replica has moved.
+4. No write rests on that snapshot. A commit is refused while the mode is EXCLUSIVE. Afterwards `open_writer` requires the replica's current version.
+
+So the history is that of one long read-only transaction, which began at the lock. `extension/exclusive_lock_keeps_one_snapshot` compares each
+result with a plain file that has an open cursor, with fresh and with cached statements. It also checks that the read ends.
+
+A plain file in a rollback journal mode differs in one way: its SHARED lock makes other writers fail with BUSY. A volume's readers never block a writer.
+
+An error for these statements would be stricter, but SQLite 3.55 makes no call from which the extension could return one:
+
+| Option | Why it is incomplete |
+| --- | --- |
+| Fail in `SQLITE_FCNTL_PRAGMA` | `PRAGMA user_version` is reusable, so a cached statement is not compiled again. `sqlite_schema` needs no pragma. |
+| `cache_size = 0`, so that each transaction reads page 0 | The pragma needs the schema, which cannot be loaded inside `xLock`. A schema reload resets it. Builds with one shared page cache keep the page. |
+| Replace the methods of the main database's file, which is offered the pragma | A database in memory has no open file. Other VFSes compare that pointer. |
+| Refuse the other connection's commit | It may commit before the pragma is set. |

@@ -40,7 +40,8 @@ dropped after each write transaction, by a change of the presented change counte
 | Checks of a partial view (K376) | The running statements are examined at a page access, if a check was compiled or the cache was accessed. |
 
 A statement that reads only page 0 makes no call of the VFS. So if an application replaces the trace, and sets `locking_mode = EXCLUSIVE` during
-a read of an attached volume, `PRAGMA user_version` goes on reading the snapshot whose lock it has asked to keep. Any read of a table fails.
+a read of an attached volume, `PRAGMA user_version` goes on reading the snapshot whose lock it has asked to keep. That is
+[no wrong answer](../bugs/bug-k69-attached-volume-inherits-pragmas.md#why-a-kept-lock-gives-no-wrong-answer).
 
 ## Cost
 
