@@ -4,15 +4,15 @@ that a trigger has computed, and a supplied total commits.
 """
 
 from support import capture_error, check_result, exit_with_status
-from support_upgrade import QueuedWrite, upgrade_with_writes
+from support.upgrade import QueuedWrite, upgrade_with_writes
 
 SETUP_SQL = """CREATE TABLE line(id INTEGER PRIMARY KEY, amount, status);
-    CREATE TABLE invoice(id INTEGER PRIMARY KEY, total); CREATE TABLE audit(line_id);
+    CREATE TABLE invoice(id INTEGER PRIMARY KEY, total); CREATE TABLE audit(line_id, status);
     INSERT INTO line VALUES (11, 0, 'open'), (12, 0, 'open'); INSERT INTO invoice VALUES (1, 0);
     CREATE TRIGGER add_amount AFTER UPDATE OF amount ON line
     BEGIN UPDATE invoice SET total = total + new.amount WHERE id = 1; END;
     CREATE TRIGGER log_status AFTER UPDATE OF status ON line
-    BEGIN INSERT INTO audit VALUES (new.id); END"""
+    BEGIN INSERT INTO audit VALUES (new.id, new.status); END"""
 AMOUNT_SQL = "UPDATE line SET amount = {} WHERE id = {}"
 CANCEL_SQL = "UPDATE line SET status = 'cancelled' WHERE id = 11"
 WRITES = {
@@ -24,7 +24,7 @@ WRITES = {
 
 replicas = upgrade_with_writes("0.3.0", WRITES)
 for volume, resolution, query, expected_rows in (
-    ("audit", "theirs", "SELECT line_id FROM audit", [(12,)]),
+    ("audit", "theirs", "SELECT * FROM audit ORDER BY 1", [(11, "cancelled"), (12, "done")]),
     ("total", {"total": 120}, "SELECT total FROM invoice", [(120,)]),
 ):
     replica = replicas[volume]
