@@ -1,6 +1,6 @@
 # K11: an offline read shows a duplicate key
 
-Status: duplicates are fixed (`assumed-keys.md`). An orphan is no wrong answer: see "Proof". The sections before it describe 0.3.0.
+Status: fixed (`assumed-keys.md`). An orphan, and a read without the key, are no wrong answers: see the proofs. The sections before them describe 0.3.0.
 
 ## Found by
 A model tester of the known issues.
@@ -43,3 +43,23 @@ The exception is a query that reads the parent's keys from another b-tree; its r
 No orphan commits, because the server runs the check (L5). Until then, `assumed_write_count` tells the application that a check is open.
 
 `reads/k11_offline_read_violates_constraints` asserts the shown row, the count and the refusal.
+
+## Proof that a read without the key is no wrong answer
+Let a device queue a row with the unique key `k`, whose index leaf is missing. Let another row `r` of the volume V have that key. A query
+selects `r`, but reads only b-trees that lack a column of the key. `SELECT count(*)` is an example. It counts both rows.
+
+Let the volume W equal V, except that this column of `r` has an unused value of the same length. The b-trees that the query reads are equal
+in V and W. So a device that holds only the query's pages has the same pages of both, and the same result for both.
+
+On W the write is valid, and the query must show the queued row (P9). An insert with a random UUID, followed by a pinned `count(*)`, is
+that case: a pin keeps the table rows of only 4,096 rows. So no device can both refuse the query on V and answer it on W.
+
+The result on V is the snapshot's rows plus the queued row, which is what P9 promises. It is also exactly the result on W, where every
+constraint holds, so it shows no violation. It differs from an offline read on W in nothing: there too, another device can commit `k` first, and
+the counted row is then refused. `assumed_write_count` reports the open check, and the server runs it.
+
+A device with more pages could notice the duplicate. That would report the refusal earlier. It would not make the same result, for the same
+snapshot, write and query, a wrong one.
+
+The proof does not cover a query that reads every column of the key of `r`, from one b-tree or from several. That query fails with `NotResident`.
+`reads/k11_key_is_split_between_indexes` asserts both halves on V and W.

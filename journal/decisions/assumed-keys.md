@@ -20,13 +20,21 @@ On a partial view, each loop of a WHERE clause computes the unique keys of the r
 
 An assumed rowid or primary key is the reverse case: a secondary index has the other row's entry. The new row records its entries, and any other entry with its key fails.
 
-A loop that cannot compute a key, such as a scan of an index without those columns, checks nothing. It cannot show that key either. So `count(*)` counts both rows.
-Two indexes that each have a part of a composite key are not combined.
+A loop can lack a part of the key, as a scan of `(job)` does for `UNIQUE(job, tag)`. If its statement has several such loops, each stores its parts in an ephemeral
+index, and the one that completes a row checks its key (`partial_keys_parts.c`). A statement that lacks a part in all its loops cannot show the key, so `count(*)`
+counts both rows. `bug-k11-offline-read-shows-duplicate-key.md` proves that this is no wrong answer.
+
+| Option for a loop without the key | Verdict |
+| --- | --- |
+| Fail if the table has assumptions | Each offline insert with a UUID would break every count and covering index of its table. Not built. |
+| Look up each selected row in the table, if it is resident | `count(*)` would take a seek for each row, and the rows that are not resident stay unchecked. Not built. |
+| Fail only if the statement's loops together have all parts | The extension's scan has all loops, so any junction table would become unreadable there. Not built. |
+| Combine the parts of each row | Chosen. It is exact, and a statement with one such loop skips the code. |
 
 The bounded search at the write stays. If it finds the other row, the application gets SQLite's own error at once.
 
 The extension's host has no patch. Before it gets such a view, the bundled SQLite scans the resident pages of each table that has assumptions, and of its indexes.
-A table with a duplicate becomes unreadable. The scan runs once for each state of the view, so its cost grows with the resident rows. It was not timed.
+It uses one statement, which combines the parts of keys. A table with a duplicate becomes unreadable. The scan runs once for each state of the view, so its cost grows with the resident rows. It was not timed.
 
 ## Cost
 Servers and complete views generate no check. A partial view does one lookup for each selected row and index, and up to two more if that index has assumptions. It was not timed.
@@ -38,3 +46,5 @@ Servers and complete views generate no check. A partial view does one lookup for
 ## Evidence
 `no_query_shows_two_rows_with_one_key` combines 8 kinds of unique index, 3 primary keys, 2 encodings and 6 plans. In 500 seeds, the device accepted 418 writes that violate
 a key, and no read showed a duplicate. The 4,289 reads after valid writes had the rows of the complete database.
+
+`no_query_combines_a_duplicate_key_from_several_indexes` covers 10 ways to split a key, with 3 primary keys and 2 queries.

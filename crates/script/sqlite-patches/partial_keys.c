@@ -22,6 +22,7 @@
 #define LAZYPAGE_KEY_GUARD   0x4c60  /* Jumps to P2 unless the b-tree at root page P1 has assumptions */
 #define LAZYPAGE_KEY_CHECK   0x4c61  /* Checks the key of the index entry in the registers from P1 */
 #define LAZYPAGE_ENTRY_CHECK 0x4c62  /* Checks the primary key of that entry */
+#define LAZYPAGE_OPEN_GUARD  0x4c63  /* Jumps to P2 if the cursor P1 is open */
 
 static Pgno lazypage_get_assumption_root(BtShared *pBt){
   const u8 *aFields = &pBt->pPage1->aData[LAZYPAGE_ASSUMPTION_ROOT_OFFSET];
@@ -220,6 +221,10 @@ static int lazypage_run_key_instruction(Vdbe *p, const Op *pOp, int *pSkipsCheck
   LazypageClaim claim;
   u64 value;
   int rc, isFound = 0;
+  if( pOp->p3==LAZYPAGE_OPEN_GUARD ){
+    *pSkipsCheck = p->apCsr[pOp->p1]!=0;
+    return SQLITE_OK;
+  }
   if( pOp->p3==LAZYPAGE_KEY_GUARD ){
     u64 key = lazypage_locate_assumption(LAZYPAGE_KEY_GUARD, (Pgno)pOp->p1, 0);
     rc = lazypage_find_assumption(pTree, key, &isFound, &value);
@@ -239,8 +244,8 @@ static int lazypage_run_key_instruction(Vdbe *p, const Op *pOp, int *pSkipsCheck
 static int lazypage_abandon_key_check(Vdbe *p, const Op *pOp){
   BtShared *pBt = p->db->aDb[0].pBt->pBt;
   int address = (int)(pOp - p->aOp);
-  while( pOp>p->aOp && (pOp->opcode!=OP_Noop || pOp->p4type!=P4_INDEX) ) pOp--;
-  if( pOp==p->aOp || pOp->p3!=LAZYPAGE_KEY_GUARD || pOp->p2<=address ) return -1;
+  while( pOp>p->aOp && (pOp->p4type!=P4_INDEX || pOp->p3!=LAZYPAGE_KEY_GUARD) ) pOp--;
+  if( pOp==p->aOp || pOp->p2<=address ) return -1;
   if( lazypage_control_file(pBt, LAZYPAGE_FCNTL_HAS_MISS, 0)!=SQLITE_OK ) return -1;
   lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_NOTHING);
   return pOp->p2;
@@ -388,6 +393,8 @@ static void lazypage_code_key_check(LazypageLoop *pLoop, Index *pIndex, int kind
   sqlite3VdbeJumpHere(v, guardAddress);
 }
 
+static void lazypage_code_key_parts(const LazypageLoop*, Index*);
+
 /* Generates the checks for the current row of a loop. The arguments are the fields of LazypageLoop. */
 static void lazypage_code_key_checks(
   Parse *pParse, Table *pTable, int tableCursor, Index *pScanned, int indexCursor, int isCovering
@@ -404,6 +411,7 @@ static void lazypage_code_key_checks(
       lazypage_code_key_check(&loop, pIndex, LAZYPAGE_ENTRY_CHECK);
     }else if( IsUniqueIndex(pIndex) ){
       lazypage_code_key_check(&loop, pIndex, LAZYPAGE_KEY_CHECK);
+      if( pScanned && lazypage_is_secondary_index(pScanned) ) lazypage_code_key_parts(&loop, pIndex);
     }
   }
 }

@@ -49,13 +49,18 @@ fn create_database(random: &mut StdRng, index_sql: &str) -> Database {
 }
 
 /// Returns a copy of `complete` with the pages that `query` reads, which are fewer than those of a pin.
-fn create_reader(complete: &Database, query: &str, random: &mut StdRng) -> Database {
+/// It lacks each other page for which `is_missing` returns true.
+fn create_sparse_reader(
+    complete: &Database,
+    query: &str,
+    mut is_missing: impl FnMut() -> bool,
+) -> Database {
     let mut tracer = complete.fork_database();
     tracer.0.start_page_trace();
     tracer.run_sql(query).unwrap();
     let (read_pages, volume) = (tracer.0.take_page_trace(), tracer.0.get_source().volume.clone());
     let indexes = 0..volume.get_head().page_count;
-    let missing = indexes.filter(|&index| !read_pages.contains(index) && random.random_bool(0.7));
+    let missing = indexes.filter(|&index| !read_pages.contains(index) && is_missing());
     Database::open(volume, missing.collect())
 }
 
@@ -89,7 +94,7 @@ fn no_query_shows_two_rows_with_one_key() {
         let mut complete = create_database(random, index_sql);
         let source = SOURCES.choose(random).unwrap();
         let query = format!("SELECT id, {key_sql} FROM {source} ORDER BY +id");
-        let mut device = create_reader(&complete, &query, random);
+        let mut device = create_sparse_reader(&complete, &query, || random.random_bool(0.7));
         let mut has_only_inserted = true;
         for step in 0..20 {
             let sql = generate_write(random, step, step >= 6);
@@ -134,4 +139,79 @@ fn no_query_shows_two_rows_with_one_key() {
     }
     println!("{violation_count} undetected violations, {answer_count} answers");
     assert!(violation_count > seed_count / 4 && answer_count > 5 * seed_count);
+}
+
+/// The definition of a unique index, two indexes that each have a part of it, and those parts.
+const SPLIT_KEYS: [[&str; 5]; 10] = [
+    ["(job, tag)", "(owner, job)", "job", "(owner, tag)", "tag"],
+    ["(tag COLLATE NOCASE, job DESC)", "(owner, job)", "job", "(owner, tag)", "tag"],
+    ["(job, lower(tag))", "(owner, job)", "job", "(owner, lower(tag))", "lower(tag)"],
+    ["(job, lower(tag))", "(owner, job)", "job", "(owner, tag)", "tag"],
+    ["(job || tag)", "(owner, job)", "job", "(owner, tag)", "tag"],
+    ["(label)", "(owner, job)", "job", "(owner, tag)", "tag"],
+    ["(stored_label, shelf)", "(owner, job)", "job", "(owner, tag, shelf)", "tag"],
+    ["(job, tag) WHERE kind = 1 AND job > 0", "(owner, job)", "job", "(owner, kind, tag)", "tag"],
+    ["(job, tag) WHERE kind > 0", "(owner, job) WHERE kind > 0", "job", "(owner, tag)", "tag"],
+    ["(kind, job, tag)", "(owner, job, tag) WHERE kind = 1", "kind", "(owner)", "owner"],
+];
+
+#[test]
+fn no_query_combines_a_duplicate_key_from_several_indexes() {
+    let mut random = StdRng::seed_from_u64(0);
+    for [unique_sql, first_sql, first_part, second_sql, second_part] in SPLIT_KEYS {
+        for (key_columns, options) in PRIMARY_KEYS {
+            let complete = Database::create_from_sql(&format!(
+                "CREATE TABLE link (id INTEGER, job REAL, tag TEXT, owner INT, kind INT, shelf,
+                    label AS (job || tag), stored_label AS (tag || '-' || job) STORED,
+                    PRIMARY KEY ({key_columns})) {options};
+                CREATE UNIQUE INDEX unique_key ON link {unique_sql};
+                CREATE INDEX first ON link {first_sql};
+                CREATE INDEX second ON link {second_sql};
+                WITH RECURSIVE series(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM series LIMIT 400)
+                INSERT INTO link SELECT 2 * n, 1 + n / 20, 'tag' || (n % 20), n % 7, 1, 1 FROM series"
+            ));
+            let condition = first_sql.split_once("WHERE").map_or("1", |(_, condition)| condition);
+            let first_query = format!(
+                "SELECT id, {first_part} AS first_part FROM link INDEXED BY first
+                WHERE owner = 5 AND {condition}"
+            );
+            let second_query = format!(
+                "SELECT id, {second_part} AS second_part FROM link INDEXED BY second WHERE owner = 5"
+            );
+            let queries = [
+                format!("{first_query} UNION ALL {second_query} ORDER BY 1, 2"),
+                format!(
+                    "WITH early AS MATERIALIZED ({second_query}), late AS MATERIALIZED ({first_query})
+                    SELECT * FROM early JOIN late USING (id) ORDER BY id"
+                ),
+            ];
+            let mut assumed_count = 0;
+            for round in 0..16 {
+                let query = queries.choose(&mut random).unwrap();
+                let mut device = create_sparse_reader(&complete, query, || true);
+                // A valid key shares its job with a row of the owner 5.
+                let is_duplicate = round % 2 == 0;
+                let other = 5 + 7 * random.random_range(0..50);
+                let (job, tag) = (1 + other / 20, other % 20);
+                let tag = format!("tag{}", if is_duplicate { tag } else { tag + 20 });
+                let sql = format!("INSERT INTO link VALUES (9001, {job}, '{tag}', 5, 1, 1)");
+                let context = format!("{unique_sql} {options}: {query} after {sql}");
+                if let Err(error) = device.run_sql(&sql) {
+                    assert!(is_duplicate && error.kind != ErrorKind::NotResident, "{context}");
+                    continue;
+                }
+                let (result, tables) = (device.run_sql(query), device.0.list_duplicated_tables());
+                assert_eq!(tables.unwrap().len(), usize::from(is_duplicate), "{context}");
+                if is_duplicate {
+                    assumed_count += 1;
+                    assert_eq!(result.expect_err(&context).kind, ErrorKind::NotResident);
+                } else {
+                    let mut expected = complete.fork_database();
+                    expected.run_sql(&sql).unwrap();
+                    assert_eq!(result.expect(&context), expected.run_sql(query).unwrap());
+                }
+            }
+            assert!(assumed_count > 0, "{unique_sql} {options}");
+        }
+    }
 }

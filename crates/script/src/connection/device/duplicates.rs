@@ -27,15 +27,24 @@ fn has_resident_duplicate(handle: &Handle, table: &str) -> Result<bool> {
             clauses.push(format!("INDEXED BY {}", quote_identifier(index)));
         }
     }
+    let mut scans = Vec::new();
     for clause in clauses {
-        match handle.query_rows(&format!("SELECT sum(1) FROM main.{table} {clause}")) {
-            Err(error) if error.kind == ErrorKind::NotResident => return Ok(true),
+        let scan = format!("SELECT sum(1) FROM main.{table} {clause}");
+        match handle.query_rows(&format!("{scan} LIMIT 0")) {
+            Ok(_) => scans.push(format!("({scan})")),
             // No replayed write has changed an index that needs a definition of the application.
-            Err(error) if error.kind != ErrorKind::SqlError => return Err(error),
-            _ => {}
+            Err(error) if error.kind == ErrorKind::SqlError => {}
+            Err(error) => return Err(error),
         }
     }
-    Ok(false)
+    // Only the loops of one statement combine the parts of a key.
+    match handle.query_rows(&format!("SELECT {}", scans.join(", "))) {
+        Ok(_) => Ok(false),
+        Err(error) if matches!(error.kind, ErrorKind::NotResident | ErrorKind::SqlError) => {
+            Ok(!scans.is_empty())
+        }
+        Err(error) => Err(error),
+    }
 }
 
 fn list_duplicated_tables(handle: &Handle) -> Result<Vec<String>> {
