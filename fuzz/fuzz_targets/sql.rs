@@ -2,7 +2,7 @@
 #![no_main]
 
 use lazypage_core::script::tokens::tokenize;
-use lazypage_script::{find_verb, is_complete_sql, may_write, split_statements};
+use lazypage_executor::{find_verb, is_complete_sql, may_write, split_statements};
 
 libfuzzer_sys::fuzz_target!(|sql: &str| {
     let mut previous_end = 0;

@@ -122,7 +122,7 @@ impl Client {
 
 #[pyfunction]
 fn get_sqlite_version() -> &'static str {
-    lazypage_script::get_sqlite_version()
+    lazypage_executor::get_sqlite_version()
 }
 
 #[pymodule]

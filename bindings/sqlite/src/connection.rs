@@ -6,10 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::time::Duration;
 
 use lazypage_client::{ConnectionSettings, Script, UnknownCounters};
-use lazypage_core::{
-    Result, bail, error,
-    script::{Counters, Setting, parse_pragma_boolean},
-};
+use lazypage_core::script::{Counters, Setting, parse_pragma_boolean};
+use lazypage_core::{Result, bail, error};
 use parking_lot::Mutex;
 
 use crate::HOST;

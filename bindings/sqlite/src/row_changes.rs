@@ -6,10 +6,8 @@
 
 mod causes;
 mod deltas;
-mod diff;
 mod events;
 mod foreign_keys;
-mod format;
 mod groups;
 mod hidden_writes;
 mod keys;
@@ -33,15 +31,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
-use lazypage_core::script::{
-    Derivation, KeyList, Settings, tokens::tokenize, write_set::check_placeholders,
-};
+use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::write_set::check_placeholders;
+use lazypage_core::script::{Derivation, KeyList, Settings};
 use lazypage_core::{Result, bail};
+use lazypage_sqlite_format::diff::{Comparison, Record, TransactionPages, TreeChanges};
 
 use self::causes::{TriggerWrites, find_causes};
 use self::deltas::{add_default_values, read_unchanged_rows};
-pub use self::diff::TransactionPages;
-use self::diff::{Comparison, Record, TreeChanges};
 use self::events::{EventsByRow, StatementRun};
 use self::hidden_writes::{list_hidden_writes, list_unconfirmed_columns};
 use self::keys::list_keys;

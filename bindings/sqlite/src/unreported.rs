@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use lazypage_client::{Platform, SystemPlatform};
-use lazypage_client::{Replica, Script, Statement, TransactionId, WriteOptions};
+use lazypage_client::{
+    Platform, Replica, Script, Statement, SystemPlatform, TransactionId, WriteOptions,
+};
 use lazypage_core::Error;
 use lazypage_core::script::RowChangeKind;
 

@@ -19,7 +19,7 @@ use lazypage_core::{
     ErrorKind, Result, bail, error,
     script::{Counters, Rows, Script, Statement, tokens::tokenize},
 };
-use lazypage_script::split_statements;
+use lazypage_executor::split_statements;
 use read_set::ReadSet;
 pub use syntax::{Parameters, list_parameter_names};
 use syntax::{StatementKind, classify_statement};

@@ -103,7 +103,7 @@ impl Engine {
     ) -> Result<Arc<Self>> {
         let mut state = ReplicaState::open(&*store, volume, options.cache_bytes)?;
         #[cfg(feature = "sql")]
-        state.complete_time_zones(lazypage_script::read_system_transitions);
+        state.complete_time_zones(lazypage_executor::read_system_transitions);
         client.transport.import_hints(state.get_cache().get_connection_hints());
         let shared = Shared {
             device: Device::new(state),

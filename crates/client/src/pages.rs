@@ -182,7 +182,7 @@ impl PageTransaction {
         max_instruction_count: u64,
         max_output_bytes: usize,
     ) -> Result<crate::ReadToken> {
-        let limits = lazypage_script::RunOptions {
+        let limits = lazypage_executor::RunOptions {
             max_instruction_count: Some(max_instruction_count),
             max_output_bytes: Some(max_output_bytes),
             ..Default::default()

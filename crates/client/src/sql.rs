@@ -21,7 +21,7 @@ mod write;
 pub use crate::connection::UnknownCounters;
 pub use lazypage_core::script::Counters;
 use lazypage_core::script::{Script, Statement, Value};
-pub use lazypage_script::{Aggregate, Collation, UserFunction};
+pub use lazypage_executor::{Aggregate, Collation, UserFunction};
 pub use numbers::AssignedNumber;
 pub(crate) use pragma::{DEFER_FOREIGN_KEYS, Pragma};
 pub use read::{QueryResult, ReadOptions};
@@ -34,7 +34,7 @@ pub use transaction::{ReadTransaction, WriteTransaction};
 /// Splits `sql` into the statements of one transaction. Each one receives all of `parameters`, so
 /// several statements should number theirs: `?1`, `?2`.
 pub fn parse_script(sql: &str, parameters: &[Value]) -> Script {
-    let statements = lazypage_script::split_statements(sql).into_iter();
+    let statements = lazypage_executor::split_statements(sql).into_iter();
     let statements = statements.map(|sql| create_statement(sql, parameters));
     Script { statements: statements.collect(), ..Script::default() }
 }

@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use lazypage_core::{ErrorKind, PageIndex, PageSet, Result};
+use lazypage_sqlite_format::btree::{BtreePage, OVERFLOW_HEADER_BYTES};
+use lazypage_sqlite_format::header::{self, read_u32};
 
 use crate::DirtyPages;
-use crate::btree::{BtreePage, OVERFLOW_HEADER_BYTES};
-use crate::header::{self, read_u32};
 
 /// A trunk page of the freelist starts with the number of the next one, and its count of leaves.
 const TRUNK_HEADER_BYTES: usize = 8;

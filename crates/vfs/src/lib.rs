@@ -4,20 +4,18 @@
 //! the bundled library, wasm32 and a loadable extension on SQLite 3.40 or later.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
-mod btree;
 mod database;
 mod dirty_pages;
 mod environment;
 mod erasure;
 mod ffi;
 mod file;
-mod header;
+mod header_view;
 mod math_functions;
 mod math_indexes;
 mod memory;
 mod partial;
 mod pragma;
-mod record;
 mod registration;
 mod schema_digest;
 mod source;
@@ -33,7 +31,6 @@ pub use math_functions::{MATH_FUNCTIONS, MathFunction, MathLibrary};
 pub use math_indexes::{REBUILD_MATH_INDEXES_SQL, find_index_library};
 pub use memory::MemorySource;
 pub use partial::{Omission, PartialState, RowKey};
-pub use record::decode_record;
 pub use registration::{
     DatabaseHandle, OpenRequest, Opener, register_application_vfs, register_vfs,
 };

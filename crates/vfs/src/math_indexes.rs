@@ -6,14 +6,16 @@
 //! Invariant: the header has the portable marker if, and only if, the database has a math index and
 //! the portable library has built all of them.
 
-use lazypage_core::script::{Value, tokens::tokenize};
+use lazypage_core::script::Value;
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::{PageIndex, PageSet, Result};
+use lazypage_sqlite_format::btree::{BtreePage, OVERFLOW_HEADER_BYTES};
+use lazypage_sqlite_format::header::{self, read_u32};
+use lazypage_sqlite_format::record::decode_record;
 
-use crate::btree::{BtreePage, OVERFLOW_HEADER_BYTES};
-use crate::header::{self, read_u32};
-use crate::{MATH_FUNCTIONS, MathLibrary, decode_record};
+use crate::{MATH_FUNCTIONS, MathLibrary};
 
-/// In the SQLite of `lazypage-script`, this rebuilds all math indexes with the portable library.
+/// In the patched SQLite, this rebuilds all math indexes with the portable library.
 pub const REBUILD_MATH_INDEXES_SQL: &str = "REINDEX EXPRESSIONS";
 /// The position of the column `sql` in `sqlite_schema`.
 const SQL_COLUMN_INDEX: usize = 4;

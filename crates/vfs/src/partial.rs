@@ -1,5 +1,5 @@
-//! The file controls through which the patched SQLite of `lazypage-script` writes without all
-//! pages. `crates/script/sqlite-patches/partial_btree.c` is the other side.
+//! The file controls through which the patched SQLite writes without all
+//! pages. `crates/sqlite/patches/partial_btree.c` is the other side.
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, c_int, c_void};

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lazypage_core::{PageIndex, PageSet, Result};
+use lazypage_sqlite_format::btree::BtreePage;
+use lazypage_sqlite_format::header::{HEADER_BYTES, read_u32, read_usable_size};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::PageSource;
-use crate::btree::BtreePage;
-use crate::header::{HEADER_BYTES, read_u32, read_usable_size};
 
 /// The header's page size, reserved bytes, schema cookie and format, and text encoding.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 4] = [16..18, 20..21, 40..48, 56..60];

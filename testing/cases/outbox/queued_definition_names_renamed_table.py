@@ -3,7 +3,7 @@ renames a column that it names through a view or a foreign key, or adds an unrel
 Expected: the write conflicts (P8.1), as in queued_definition_names_renamed_column. An added table
 causes no conflict (W12).
 Fault: it commits, and then every edit fails or the view returns a constant. The added table causes
-a conflict. list_named_columns in script/src/catalog.rs digests only columns of ordinary tables,
+a conflict. list_named_columns in crates/executor/src/run/catalog.rs digests only columns of ordinary tables,
 and takes any word of the definition for a table or column name.
 """
 

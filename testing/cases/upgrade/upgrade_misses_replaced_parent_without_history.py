@@ -3,7 +3,7 @@ Another device replaces that job, and also runs VACUUM or drops an unrelated tab
 are upgraded, and the device syncs.
 Expected: the write is refused (W10, P8.2, K275).
 Fault: it commits for the other customer without a conflict. For a recording of 0.2.0, check_parents
-in script/src/parents.rs uses `is_listed`, which is false if the rowid history is incomplete.
+in crates/executor/src/run/parents.rs uses `is_listed`, which is false if the rowid history is incomplete.
 """
 
 from support import check_result, exit_with_status

@@ -5,7 +5,7 @@
 Expected: each write commits at the first sync after the upgrade (F4), as it does under 0.1.0.
 Fault: the first is a final SqlError, also when forced (K241 remains): complete_time_zones in
 replica/src/version1.rs stores only the current offset. The second conflicts with ParentReplaced:
-script/src/parents.rs, has_reuse, takes the parent that the write has deleted for a reused one.
+crates/executor/src/run/parents.rs, has_reuse, takes the parent that the write has deleted for a reused one.
 """
 
 from support import check_result, exit_with_status

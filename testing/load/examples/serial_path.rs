@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use lazypage_core::script::{Script, Value};
 use lazypage_core::{PageIndex, PageSet, PageSize};
-use lazypage_script::{
+use lazypage_executor::{
     Connection, ConnectionOptions, PageSource, RunMode, Sandbox, SourceSnapshot,
 };
 use lazypage_sim::database::{convert_to_sqlite, generate_database, open_database, read_constants};

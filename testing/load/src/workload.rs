@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use crate::link::LinkProfile;
 use anyhow::{Context, Result, ensure};
 use lazypage_cluster::read_toml_file;
-use lazypage_script::{Verb, find_verb, may_write};
+use lazypage_executor::{Verb, find_verb, may_write};
 use serde::{Deserialize, Serialize};
 
 /// A workload file, with its includes merged and its paths resolved.

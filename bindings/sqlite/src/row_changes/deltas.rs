@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{ReadOptions, Replica, Script, Value};
 use lazypage_core::{Result, bail};
+use lazypage_sqlite_format::diff::{Record, TreeChanges};
+use lazypage_sqlite_format::quote_identifier;
 
-use super::diff::{Record, TreeChanges};
 use super::events::{EventsByRow, RowEvents, RowKey};
-use super::table::{Table, quote_name};
+use super::table::Table;
 
 /// A row that exists before and after the transaction.
 pub struct UpdatedRow<'a> {
@@ -62,7 +63,7 @@ impl<'a> RowDeltas<'a> {
 
 /// Returns the row of the base that has the key of `record`.
 fn read_record(replica: &Replica, table: &Table, record: &Record) -> Result<Option<Record>> {
-    let rowid_name = table.get_rowid_name().map_or("NULL".into(), quote_name);
+    let rowid_name = table.get_rowid_name().map_or("NULL".into(), quote_identifier);
     let query =
         table.build_row_query(record, &format!("{}, {rowid_name}", table.format_column_names()));
     let query = Script { statements: vec![query], ..Script::default() };
@@ -119,10 +120,10 @@ pub fn read_unchanged_rows(
         }
     }
     if let Some(rowid_name) = table.get_rowid_name().filter(|_| !rowids.is_empty()) {
-        let (columns, rowid_name) = (table.format_column_names(), quote_name(rowid_name));
+        let (columns, rowid_name) = (table.format_column_names(), quote_identifier(rowid_name));
         let sql = format!(
             "SELECT {columns}, {rowid_name} FROM {} WHERE {rowid_name} IN (SELECT value FROM json_each(?))",
-            quote_name(&table.name)
+            quote_identifier(&table.name)
         );
         let rows = replica.query(&sql, &[format!("{rowids:?}").into()])?.rows.rows;
         records.extend(rows.into_iter().map(|row| convert_row(table, row)));

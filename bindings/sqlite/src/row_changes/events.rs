@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use lazypage_client::Value;
 use lazypage_core::script::RowChangeKind;
+use lazypage_sqlite_format::diff::Record;
 
-use super::diff::Record;
 use super::rowids::supplies_rowid;
 use super::table::Table;
 use crate::bound_sql::Parameter;

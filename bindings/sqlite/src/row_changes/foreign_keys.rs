@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail, error};
+use lazypage_sqlite_format::diff::{Record, TreeChanges};
+use lazypage_sqlite_format::quote_identifier;
 use serde_json::json;
 
-use super::diff::{Record, TreeChanges};
 use super::read_table;
-use super::table::{Column, Table, quote_name};
+use super::table::{Column, Table};
 
 /// One row for each column of each foreign key. Without a named column, the parent's primary key applies.
 const FOREIGN_KEYS_SQL: &str = r#"
@@ -94,9 +95,9 @@ impl KeyColumns {
     /// Returns a query of `results` for the rows whose key equals the parameters.
     pub fn format_query(&self, results: &str) -> String {
         let terms =
-            (1..).zip(&self.columns).map(|(n, name)| format!("{} = ?{n}", quote_name(name)));
+            (1..).zip(&self.columns).map(|(n, name)| format!("{} = ?{n}", quote_identifier(name)));
         let condition = terms.collect::<Vec<_>>().join(" AND ");
-        format!("SELECT {results} FROM {} WHERE {condition}", quote_name(&self.table))
+        format!("SELECT {results} FROM {} WHERE {condition}", quote_identifier(&self.table))
     }
 
     fn format_search(&self) -> String {
@@ -182,7 +183,7 @@ impl ForeignKey {
         let child = read_table(replica, &self.child.table)?;
         let names =
             child.get_rowid_name().into_iter().chain(self.child.columns.iter().map(|it| &**it));
-        let sql = self.child.format_query(&Vec::from_iter(names.map(quote_name)).join(", "));
+        let sql = self.child.format_query(&Vec::from_iter(names.map(quote_identifier)).join(", "));
         Ok(keys
             .into_iter()
             .map(|parameters| Statement { parameters, ..Statement::new(&sql) })

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::script::{KeyList, KeySet, RowChangeKind, TableKeys};
+use lazypage_sqlite_format::diff::{Record, TreeChanges};
 
-use super::diff::{Record, TreeChanges};
 use super::events::{EventsByRow, RowEvents, StatementRun};
 use super::table::Table;
 use super::{Commit, WrittenTable};

@@ -3,15 +3,17 @@
 //! A resolution can keep or supply other values than the COMMIT's, and can overwrite values that the
 //! device has never seen. So these guards select their rows by key, and read the values there.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{ErrorKind, Result};
+use lazypage_sqlite_format::diff::Record;
+use lazypage_sqlite_format::quote_identifier;
 
 use super::deltas::RowDeltas;
-use super::diff::Record;
 use super::foreign_keys::{ForeignKey, KeyColumns, build_orphan_guard};
-use super::table::{Column, Table, quote_name};
+use super::table::{Column, Table};
 
 /// The common table expression with the parameters of a guard. Its columns are those of the joined table.
 pub const KEY_LIST_NAME: &str = "lazypage_keys";
@@ -27,21 +29,21 @@ pub struct WrittenRows<'a> {
 
 /// Returns the condition that the row `stored` has no parent.
 fn format_orphan_condition(key: &ForeignKey) -> String {
-    let names = || key.child.columns.iter().map(|name| quote_name(name));
+    let names = || key.child.columns.iter().map(|name| quote_identifier(name));
     // SQLite applies only the affinity of the parent's column, and `+` removes that of the child's.
     let terms = (names().zip(&key.parent.columns))
-        .map(|(child, parent)| format!("parent.{} = +stored.{child}", quote_name(parent)));
+        .map(|(child, parent)| format!("parent.{} = +stored.{child}", quote_identifier(parent)));
     format!(
         "{}NOT EXISTS (SELECT 1 FROM {} AS parent WHERE {})",
         String::from_iter(names().map(|name| format!("stored.{name} NOTNULL AND "))),
-        quote_name(&key.parent.table),
+        quote_identifier(&key.parent.table),
         Vec::from_iter(terms).join(" AND ")
     )
 }
 
 /// Returns the condition that the row `stored` differs from [`KEY_LIST_NAME`] in one of `columns`.
 fn format_change_condition(columns: &[&Column]) -> String {
-    let terms = (columns.iter().map(|column| quote_name(&column.name)))
+    let terms = (columns.iter().map(|column| quote_identifier(&column.name)))
         .map(|name| format!("stored.{name} IS NOT {KEY_LIST_NAME}.{name} COLLATE BINARY"));
     Vec::from_iter(terms).join(" OR ")
 }
@@ -72,12 +74,12 @@ impl WrittenRows<'_> {
             row.extend(list_values(extra_columns, record));
             rows_by_key.entry(key).or_default().push(row);
         }
-        let (table, mut searches) = (quote_name(&self.table.name), Vec::new());
+        let (table, mut searches) = (quote_identifier(&self.table.name), Vec::new());
         for (key, rows) in rows_by_key {
             let names = key.iter().map(|it| it.0).chain(extra_columns.iter().map(|it| &*it.name));
-            let names = Vec::from_iter(names.map(quote_name));
+            let names = Vec::from_iter(names.map(quote_identifier));
             let terms = key.iter().map(|(name, collation)| {
-                let (name, collation) = (quote_name(name), quote_name(collation));
+                let (name, collation) = (quote_identifier(name), quote_identifier(collation));
                 format!("stored.{name} = {KEY_LIST_NAME}.{name} COLLATE {collation} AND ")
             });
             let (terms, row) = (String::from_iter(terms), vec!["?"; names.len()].join(","));
@@ -177,7 +179,8 @@ impl WrittenRows<'_> {
         let (condition, mut guards) = (format_change_condition(&columns), Vec::new());
         for (search, parameters) in self.build_searches(records, &columns, &condition) {
             let name = format!("has_other_parent_key_{}", leading_queries.len());
-            let (child, condition) = (quote_name(&key.child.table), format_orphan_condition(key));
+            let (child, condition) =
+                (quote_identifier(&key.child.table), format_orphan_condition(key));
             let sql = format!(
                 "NOT :{name} OR NOT EXISTS (SELECT 1 FROM {child} AS stored WHERE {condition})"
             );

@@ -18,13 +18,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_client::{ReadToken, Script, Statement};
 use lazypage_core::script::{ResultExpectation, TokenQuery};
 use lazypage_core::{PageSet, Result, error};
+use lazypage_sqlite_format::quote_identifier;
 
 use self::filters::Filter;
 use self::ranges::{MAX_ADDED_ENTRY_COUNT, TreeRanges};
 use self::writes::Writes;
 use super::events::StatementRun;
 use super::hidden_writes::HiddenWrite;
-use super::table::quote_name;
 use super::triggers::may_have_fired_temporary_trigger;
 use super::{Commit, WrittenTable, read_table};
 use crate::page_accesses::PageAccesses;
@@ -209,7 +209,7 @@ impl<'a> Reads<'a> {
         for (name, _) in schema.iterate_accessed_trees(&pages) {
             match schema.find_virtual_table(name) {
                 Some(owner) if !names.has_name(owner) => {
-                    self.add_unreported_reads(&Names::from_sql(&quote_name(owner)));
+                    self.add_unreported_reads(&Names::from_sql(&quote_identifier(owner)));
                 }
                 None if !names.has_name(name) && schema.find_table(name).is_some() => {
                     self.add_write_ranges(name, &Names::create_wildcard(), &pages);
@@ -276,7 +276,7 @@ impl<'a> Reads<'a> {
         let table = read_table(self.commit.replica, name);
         let columns =
             table.map_or("*".into(), |table| table.format_read_columns(&Names::default()));
-        let sql = format!("SELECT {columns} FROM {} LIMIT 0", quote_name(name));
+        let sql = format!("SELECT {columns} FROM {} LIMIT 0", quote_identifier(name));
         let mut query = (self.run_query(Statement::new(sql), 1))
             .or_else(|_| self.run_query(Statement::new("SELECT 1"), 1))?;
         if let Some(result) = get_result_mut(&mut query) {
@@ -292,8 +292,9 @@ impl<'a> Reads<'a> {
             count @ ..MAX_QUERY_COUNT => self.run_query(query, count + 1),
             _ => Err(error!(LimitExceeded, "it has read over {MAX_QUERY_COUNT} key ranges")),
         };
-        let build_scan =
-            |columns: &str| Statement::new(format!("SELECT {columns} FROM {}", quote_name(name)));
+        let build_scan = |columns: &str| {
+            Statement::new(format!("SELECT {columns} FROM {}", quote_identifier(name)))
+        };
         if schema.find_table(name).is_none() {
             checks.push(run_query(build_scan("*"), checks)?);
             return Ok(());

@@ -15,13 +15,14 @@ use std::ops::Range;
 use lazypage_client::{Replica, Script, Statement, Value};
 use lazypage_core::script::{DerivedKind, Expectation, RowChange, RowChangeKind, TokenQuery};
 use lazypage_core::{Result, bail};
+use lazypage_sqlite_format::quote_identifier;
 
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::numbers::{convert_to_integer, list_integers, list_literal_integers};
 use super::read_table;
 use super::rowids::{COUNTER_GUARD_SQL, read_counter, read_last_rowid};
 use super::slots::{Slot, list_slots};
-use super::table::{Table, quote_name};
+use super::table::Table;
 use crate::words::{has_keyword, split_before};
 
 /// A table's name in lowercase, and a rowid.
@@ -189,8 +190,9 @@ impl<'a> Renumbering<'a> {
 
     /// Returns whether a row has `rowid`, or if it `is_assigned`, whether AUTOINCREMENT has passed it.
     fn is_taken(&self, table: &Table, rowid: i64, is_assigned: bool) -> Result<bool> {
-        let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
-        let sql = format!("SELECT 1 FROM {} WHERE {rowid_name} = {rowid}", quote_name(&table.name));
+        let rowid_name = quote_identifier(table.get_rowid_name().unwrap_or_default());
+        let sql =
+            format!("SELECT 1 FROM {} WHERE {rowid_name} = {rowid}", quote_identifier(&table.name));
         Ok(!self.replica.query(&sql, &[])?.rows.rows.is_empty()
             || (is_assigned && read_counter(self.replica, &table.name)? >= Some(rowid)))
     }
@@ -295,14 +297,17 @@ impl<'a> Renumbering<'a> {
         let is_foreign = |name: &str| !self.written_cells.contains(&format_cell(change, name));
         let columns = change.columns.iter().filter(|(name, ..)| is_foreign(name));
         let (names, old_values): (Vec<_>, Vec<_>) =
-            columns.map(|(name, old, _)| (quote_name(name), old.clone())).unzip();
+            columns.map(|(name, old, _)| (quote_identifier(name), old.clone())).unzip();
         if change.kind == RowChangeKind::Insert || names.is_empty() {
             return Ok(true);
         }
-        let (terms, key): (Vec<_>, Vec<_>) =
-            change.key.iter().map(|(name, it)| (quote_name(name) + " IS ?", it.clone())).unzip();
+        let (terms, key): (Vec<_>, Vec<_>) = change
+            .key
+            .iter()
+            .map(|(name, it)| (quote_identifier(name) + " IS ?", it.clone()))
+            .unzip();
         let (names, table, condition) =
-            (names.join(", "), quote_name(&change.table), terms.join(" AND "));
+            (names.join(", "), quote_identifier(&change.table), terms.join(" AND "));
         let sql = format!("SELECT {names} FROM {table} WHERE {condition}");
         Ok(self.replica.query(&sql, &key)?.rows.rows == [old_values])
     }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Script, Value};
 use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Setting};
+use lazypage_sqlite_format::diff::TreeChanges;
+use lazypage_sqlite_format::quote_identifier;
 
 use super::Commit;
-use super::diff::TreeChanges;
 use super::events::{Event, RowKey, StatementRun};
-use super::table::{Table, quote_name};
+use super::table::Table;
 use crate::bound_sql::{Parameter, get_text_bytes};
 use crate::words::{Names, format_clause, has_keyword};
 use crate::write_statement::{Verb, WriteStatement};
@@ -155,9 +156,9 @@ fn build_identity_update(
     {
         return None;
     }
-    let names = write.assignments.iter().map(|(name, _)| quote_name(name));
+    let names = write.assignments.iter().map(|(name, _)| quote_identifier(name));
     let assignments =
-        Vec::from_iter(names.map(|it| format!("{it} = {}.{it}", quote_name(&write.alias))));
+        Vec::from_iter(names.map(|it| format!("{it} = {}.{it}", quote_identifier(&write.alias))));
     let clauses = [
         format!("{}UPDATE {} SET {}", write.with_clause, write.target, assignments.join(", ")),
         format_clause("FROM", write.joined_tables),

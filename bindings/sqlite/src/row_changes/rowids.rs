@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail};
+use lazypage_sqlite_format::diff::{Record, TreeChanges};
+use lazypage_sqlite_format::quote_identifier;
 
 use super::deltas::RowDeltas;
-use super::diff::{Record, TreeChanges};
 use super::events::{EventsByRow, RowKey};
 use super::schema::Schema;
-use super::table::{Table, quote_name};
+use super::table::Table;
 use super::triggers::split_trigger;
 use super::{Commit, WrittenTable};
 use crate::bound_sql::{BoundSql, Parameter};
@@ -38,8 +39,8 @@ pub fn read_counter(replica: &Replica, table_name: &str) -> Result<Option<i64>> 
 
 /// Returns the rowid whose successor SQLite gives to the next row of `table`.
 pub fn read_last_rowid(replica: &Replica, table: &Table) -> Result<i64> {
-    let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
-    let sql = format!("SELECT max({rowid_name}) FROM {}", quote_name(&table.name));
+    let rowid_name = quote_identifier(table.get_rowid_name().unwrap_or_default());
+    let sql = format!("SELECT max({rowid_name}) FROM {}", quote_identifier(&table.name));
     let highest_rowid = query_integer(replica, &sql, &[])?;
     Ok(highest_rowid.max(read_counter(replica, &table.name)?).unwrap_or(0))
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_client::{Script, Statement};
 use lazypage_core::Result;
 use lazypage_core::script::{Derivation, DerivedKind, Setting, StatementDerivation};
+use lazypage_sqlite_format::diff::Record;
 
 use super::causes::{Causes, have_same_changes};
 use super::deltas::RowDeltas;
-use super::diff::Record;
 use super::events::{EventsByRow, RowEvents, StatementRun};
 use super::foreign_keys::{build_new_key_guard, read_foreign_keys};
 use super::groups::assign_roles;

@@ -2,8 +2,9 @@
 
 use lazypage_client::{Statement, Value};
 use lazypage_core::{Result, bail, error};
+use lazypage_sqlite_format::diff::Record;
+use lazypage_sqlite_format::quote_identifier;
 
-use super::diff::Record;
 use super::events::RowEvents;
 use crate::words::Names;
 
@@ -29,10 +30,6 @@ pub struct Table {
     pub rowid_name: Option<&'static str>,
     /// Set for a table that a COMMIT writes.
     pub may_get_rowid_from_trigger: bool,
-}
-
-pub fn quote_name(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 impl Column {
@@ -102,13 +99,13 @@ impl Table {
     }
 
     pub fn format_column_names(&self) -> String {
-        Vec::from_iter(self.columns.iter().map(|column| quote_name(&column.name))).join(", ")
+        Vec::from_iter(self.columns.iter().map(|column| quote_identifier(&column.name))).join(", ")
     }
 
     /// Returns the columns of the primary key, or else the rowid.
     pub fn list_quoted_key_names(&self) -> Vec<String> {
         let columns = self.columns.iter().filter(|column| column.is_in_primary_key);
-        let names = Vec::from_iter(columns.map(|column| quote_name(&column.name)));
+        let names = Vec::from_iter(columns.map(|column| quote_identifier(&column.name)));
         if names.is_empty() { Vec::from_iter(self.rowid_name.map(String::from)) } else { names }
     }
 
@@ -165,8 +162,8 @@ impl Table {
             values = self.columns.iter().filter_map(|it| Some((it, it.get_value(old)?))).collect();
         }
         for (column, value) in values {
-            let (name, parameter) = (quote_name(&column.name), parameters.bind_value(value));
-            let collation = quote_name(column.key_collation.as_deref().unwrap_or("BINARY"));
+            let (name, parameter) = (quote_identifier(&column.name), parameters.bind_value(value));
+            let collation = quote_identifier(column.key_collation.as_deref().unwrap_or("BINARY"));
             terms.push(format!("{name} IS {parameter} COLLATE {collation}"));
         }
         terms.join(" AND ")
@@ -175,7 +172,7 @@ impl Table {
     pub fn build_delete(&self, old: &Record) -> Statement {
         let mut parameters = Parameters::default();
         let condition = self.build_condition(old, &mut parameters);
-        let table = quote_name(&self.name);
+        let table = quote_identifier(&self.name);
         parameters.into_statement(format!("DELETE FROM {table} WHERE {condition}"))
     }
 
@@ -183,7 +180,7 @@ impl Table {
     pub fn build_row_query(&self, record: &Record, columns: &str) -> Statement {
         let mut parameters = Parameters::default();
         let condition = self.build_condition(record, &mut parameters);
-        let table = quote_name(&self.name);
+        let table = quote_identifier(&self.name);
         parameters.into_statement(format!("SELECT {columns} FROM {table} WHERE {condition}"))
     }
 
@@ -196,7 +193,7 @@ impl Table {
         let selects_all = self.has_generated_column()
             && self.all_names.iter().any(|name| is_selected(name) && is_generated(name));
         let names = self.all_names.iter().filter(|name| selects_all || is_selected(name));
-        let names = names.map(|name| quote_name(name));
+        let names = names.map(|name| quote_identifier(name));
         let names = Vec::from_iter(names.filter(|name| !key_names.contains(name)));
         let has_column = !names.is_empty();
         ([key_names, names].concat().join(", "), has_column)
@@ -243,26 +240,27 @@ impl Table {
     /// Returns `None` if `values` is empty.
     pub fn build_update(&self, old: &Record, values: Vec<(&str, Value)>) -> Option<Statement> {
         let mut parameters = Parameters::default();
-        let format_assignment =
-            |(name, value)| format!("{} = {}", quote_name(name), parameters.bind_value(value));
+        let format_assignment = |(name, value)| {
+            format!("{} = {}", quote_identifier(name), parameters.bind_value(value))
+        };
         let assignments = Vec::from_iter(values.into_iter().map(format_assignment));
         if assignments.is_empty() {
             return None;
         }
         let condition = self.build_condition(old, &mut parameters);
-        let (table, assignments) = (quote_name(&self.name), assignments.join(", "));
+        let (table, assignments) = (quote_identifier(&self.name), assignments.join(", "));
         // OR ABORT overrides an ON CONFLICT clause of the table, which could drop a row silently.
         let sql = format!("UPDATE OR ABORT {table} SET {assignments} WHERE {condition}");
         Some(parameters.into_statement(sql))
     }
 
     pub fn build_insert(&self, new: &Record) -> Statement {
-        let table = quote_name(&self.name);
+        let table = quote_identifier(&self.name);
         let mut parameters = Parameters::default();
         let (mut names, mut values) = (Vec::new(), Vec::new());
         for column in &self.columns {
             if let Some(value) = column.get_value(new) {
-                names.push(quote_name(&column.name));
+                names.push(quote_identifier(&column.name));
                 values.push(parameters.bind_value(value));
             }
         }

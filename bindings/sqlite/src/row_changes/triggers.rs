@@ -5,7 +5,8 @@
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::Result;
-use lazypage_core::script::{RowChangeKind, tokens::tokenize};
+use lazypage_core::script::RowChangeKind;
+use lazypage_core::script::tokens::tokenize;
 use serde_json::json;
 
 use super::Commit;

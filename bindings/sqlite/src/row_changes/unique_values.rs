@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Value, params};
 use lazypage_core::Result;
+use lazypage_sqlite_format::diff::Record;
 
 use super::Commit;
 use super::deltas::UpdatedRow;
-use super::diff::Record;
 use super::events::{EventsByRow, StatementRun};
 use super::foreign_keys::read_foreign_keys;
 use super::table::Table;

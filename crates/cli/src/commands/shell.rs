@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, bail};
 use input::{StatementBuffer, read_lines};
 use lazypage_client::{Connection, ConnectionOptions, Parameters, Replica, Value};
-use lazypage_script::split_statements;
+use lazypage_executor::split_statements;
 use rustyline::{DefaultEditor, error::ReadlineError};
 
 use super::{

@@ -14,7 +14,7 @@ use lazypage_client::{
     json::{self, add_statistics, convert_write_result, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
-use lazypage_script::split_statements;
+use lazypage_executor::split_statements;
 use serde_json::json;
 
 use super::shell::{

@@ -119,7 +119,7 @@ struct Import<'a> {
     source: Arc<IsolatedFile>,
     /// They replace pages of `source`.
     #[cfg(feature = "sql")]
-    rebuilt_pages: Option<lazypage_script::DirtyPages>,
+    rebuilt_pages: Option<lazypage_executor::DirtyPages>,
     name: &'a str,
     volume_id: VolumeId,
     /// The digest of each chunk that an earlier call staged, if this one continues it.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lazypage_core::script::{Script, Statement};
 use lazypage_core::{ErrorKind, PageIndex, PageSize, Result};
-use lazypage_script::{
+use lazypage_executor::{
     Connection, DirtyPages, PageSource, REBUILD_MATH_INDEXES_SQL, RunMode, SourceSnapshot,
     find_index_library,
 };

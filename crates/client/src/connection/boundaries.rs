@@ -4,7 +4,7 @@ use lazypage_core::{
     Result, bail,
     script::{Script, tokens::tokenize},
 };
-use lazypage_script::{Verb, find_verb, split_statements};
+use lazypage_executor::{Verb, find_verb, split_statements};
 
 use super::syntax::{StatementKind, classify_statement};
 

@@ -5,7 +5,7 @@ use lazypage_core::{
     Result, bail,
     script::{Script, Statement, tokens::tokenize},
 };
-use lazypage_script::{Verb, find_verb};
+use lazypage_executor::{Verb, find_verb};
 
 /// The counters of a connection that have no value.
 #[derive(Clone, Copy, Debug, Default)]

@@ -10,7 +10,7 @@ use lazypage_core::{
         tokens::{Token, tokenize},
     },
 };
-use lazypage_script::{Verb, find_verb, may_write};
+use lazypage_executor::{Verb, find_verb, may_write};
 
 use crate::sql::Pragma;
 

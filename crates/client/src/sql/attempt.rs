@@ -9,11 +9,11 @@ use lazypage_core::{
     },
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
-use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
-use lazypage_script::{
+use lazypage_executor::{
     Execution, Omission, RunMode, RunOptions, Verb, capture_time_zone, find_verb,
     is_terminal_error, may_change_schema, may_write,
 };
+use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
 
 use super::{ReadOptions, session::Session};
 use crate::{

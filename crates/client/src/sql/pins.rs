@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{Error, ErrorKind, Result, script::Script, wire::SnapshotInfo};
-use lazypage_script::{RunOptions, is_terminal_error};
+use lazypage_executor::{RunOptions, is_terminal_error};
 
 use super::session::{Session, normalize_script};
 use crate::{Replica, WriteMode, engine::Engine, view::View};

@@ -7,8 +7,8 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Statement, Value, tokens::tokenize},
     wire::{QueryRows, SnapshotInfo},
 };
+use lazypage_executor::RunOptions;
 use lazypage_replica::{Device, MAX_LEARNED_PAGE_COUNT, SyncId, create_prefetch_script};
-use lazypage_script::RunOptions;
 
 use super::{
     parse_script,

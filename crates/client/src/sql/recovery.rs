@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use lazypage_core::{Error, ErrorKind, Result, TransactionId, script::Script};
+use lazypage_executor::may_write;
 use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
-use lazypage_script::may_write;
 
 use super::attempt::Attempt;
 use crate::{PendingWrite, Replica, WriteOptions, connection::check_transaction_control};

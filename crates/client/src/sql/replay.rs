@@ -12,8 +12,8 @@ use lazypage_core::{
     ErrorKind, Result, error,
     script::{ReadToken, RowidSource, Script, ScriptAccesses, TableEffects},
 };
+use lazypage_executor::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
-use lazypage_script::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
 
 use super::session::Session;
 use crate::{
@@ -551,7 +551,7 @@ impl Engine {
     ) -> Result<Script> {
         let mut script = Script { rowids: RowidSource::Native, ..script.clone() };
         self.pin_time_and_seed(&mut script);
-        lazypage_script::capture_time_zone(&mut script);
+        lazypage_executor::capture_time_zone(&mut script);
         let (script, mut session) = (Arc::new(script), Session::open(self, view, true)?);
         let options = RunOptions { is_bounded: true, ..RunMode::RecordChecked.into() };
         let execution = session.run_script(&script, options)?;

@@ -7,8 +7,8 @@ use lazypage_core::{
     Result, TransactionId, bail,
     script::{ResultExpectation, Rows, Script},
 };
+use lazypage_executor::{DirtyPages, Omission, RunMode, RunOptions};
 use lazypage_replica::WriteMode;
-use lazypage_script::{DirtyPages, Omission, RunMode, RunOptions};
 
 use super::{ReadOptions, read::create_read_options, session::Session};
 use crate::Replica;

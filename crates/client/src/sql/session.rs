@@ -6,11 +6,11 @@ use lazypage_core::{
     Error, PageIndex, PageSize, Result, SnapshotId, bail, error,
     script::{Counters, Script, ShortHash, Statement, hash_name, tokens::tokenize},
 };
-use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
-use lazypage_script::{
+use lazypage_executor::{
     Connection, ConnectionOptions, Execution, Omission, PageSource, PartialState, RunOptions,
     SourceSnapshot, UserDefinitions,
 };
+use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
 use parking_lot::Mutex;
 
 use super::ConnectionSettings;
@@ -58,7 +58,7 @@ impl PageSource for Source {
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         let reader = self.get_reader()?;
         let may_fetch = reader.may_fetch;
-        reader.may_fetch &= !lazypage_script::is_read_optional();
+        reader.may_fetch &= !lazypage_executor::is_read_optional();
         let result = reader.read_page(index, page);
         reader.may_fetch = may_fetch;
         result.map_err(|error| Error { is_from_page_source: true, ..error })

@@ -9,8 +9,8 @@ use lazypage_core::{
     Access, Result, bail,
     script::{Counters, Rows, Script, Setting, Settings, Value},
 };
+use lazypage_executor::{Collation, UserDefinitions, UserFunction};
 use lazypage_replica::WriteMode;
-use lazypage_script::{Collation, UserDefinitions, UserFunction};
 
 use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY, is_client_pragma};
 use crate::Replica;

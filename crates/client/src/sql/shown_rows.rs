@@ -6,7 +6,7 @@ use lazypage_core::{
     Result,
     script::{RowidSource, Script, ShownRow},
 };
-use lazypage_script::{Execution, RunMode, RunOptions};
+use lazypage_executor::{Execution, RunMode, RunOptions};
 
 use super::session::Session;
 

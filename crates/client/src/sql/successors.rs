@@ -6,8 +6,8 @@ use lazypage_core::{
     Error, ErrorKind, Result,
     script::{ConflictKind, ReadToken, Script, Statement, TokenQuery, ViewLsn},
 };
+use lazypage_executor::{RunMode, RunOptions, is_terminal_error, list_relied_keys};
 use lazypage_replica::OutboxEntry;
-use lazypage_script::{RunMode, RunOptions, is_terminal_error, list_relied_keys};
 
 use super::{read::create_read_options, session::Session};
 use crate::{engine::Engine, view::View};

@@ -8,8 +8,8 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Setting, Statement, Value},
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
+use lazypage_executor::{RunOptions, StatementOutput, may_write};
 use lazypage_replica::WriteMode;
-use lazypage_script::{RunOptions, StatementOutput, may_write};
 
 use super::{
     AssignedNumber, ConnectionSettings, ReadOptions, attempt::Attempt, create_statement,

@@ -1,6 +1,6 @@
 //! What a statement returned and changed on the device, as digests.
 //!
-//! The digest functions are part of the wire format; `lazypage-script` implements them.
+//! The digest functions are part of the wire format; `lazypage-executor` implements them.
 
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RowidSource, Script, ShortHash};
 
-/// The part of a statement that inserts a row. `sqlite-patches/hooks.c` mirrors it.
+/// The part of a statement that inserts a row. `crates/sqlite/patches/hooks.c` mirrors it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(C)]
 pub struct InsertOrigin {

@@ -11,7 +11,7 @@ use lazypage_core::{
     script::{Script, Statement},
     wire::WriteRef,
 };
-use lazypage_script::{MathLibrary, REBUILD_MATH_INDEXES_SQL, find_index_library};
+use lazypage_executor::{MathLibrary, REBUILD_MATH_INDEXES_SQL, find_index_library};
 use lazypage_sequencer::TicketUse;
 use lazypage_shard::SnapshotView;
 use lazypage_transport::token::Claims;

@@ -6,7 +6,7 @@ use lazypage_core::{
     ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, script::Script,
     wire::WriteRef,
 };
-use lazypage_script::{RunMode, RunOptions};
+use lazypage_executor::{RunMode, RunOptions};
 use lazypage_sequencer::{Disposition, TicketUse};
 use lazypage_shard::SnapshotView;
 

@@ -18,7 +18,7 @@ use lazypage_core::{
     Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
     error, script::Script, wire::Chunk,
 };
-use lazypage_script::{RunMode, RunOptions, Sandbox};
+use lazypage_executor::{RunMode, RunOptions, Sandbox};
 use lazypage_sequencer::Submission;
 use lazypage_shard::{PageChange, SnapshotView};
 

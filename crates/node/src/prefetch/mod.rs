@@ -11,7 +11,7 @@ use lazypage_core::{
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
-use lazypage_script::{RunMode, RunOptions, Sandbox};
+use lazypage_executor::{RunMode, RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
 use self::{predictions::trace_predictions, sender::PageSender};

@@ -3,7 +3,7 @@
 //! A device runs few of them, so each is worth only a few pages (journal/decisions/read-prediction.md).
 
 use lazypage_core::{PageIndex, PageSet, script::Script};
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 use lazypage_shard::SnapshotView;
 
 use crate::{

@@ -6,7 +6,7 @@ use lazypage_core::{
     script::{Script, TimeZone},
     wire::{Frame, QueryRows, encode_frame},
 };
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 
 use crate::sandbox::{Interruption, ScriptOutput, ScriptResult, SqlSession};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::{CompressedPage, Error, PageIndex, error, script::Script};
-use lazypage_script::{ContentVersion, RunOptions, Sandbox};
+use lazypage_executor::{ContentVersion, RunOptions, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{

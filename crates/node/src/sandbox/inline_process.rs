@@ -6,7 +6,7 @@ use lazypage_core::{
     ErrorKind, PageSize, Result, bail,
     script::{Script, Statement},
 };
-use lazypage_script::{
+use lazypage_executor::{
     Connection, ConnectionPool, MemorySource, PooledConnection, RunMode, attempt_short_run,
     read_thread_cpu_time,
 };

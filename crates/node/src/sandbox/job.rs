@@ -5,7 +5,7 @@ use std::{borrow::Cow, time::Duration};
 use lazypage_core::{
     CompressedPage, PageIndex, Result, count_message_bytes, error, script::Script,
 };
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 use tokio::task::block_in_place;
 
 use super::{

@@ -8,7 +8,7 @@ use lazypage_core::{
     CompressedPage, PageIndex, PageSize, Result, VolumeId, error,
     script::{Script, TableRowids},
 };
-use lazypage_script::{ContentVersion, RunOptions};
+use lazypage_executor::{ContentVersion, RunOptions};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{PageList, ScriptResult};

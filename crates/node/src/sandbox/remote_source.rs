@@ -9,7 +9,7 @@ use std::{
 };
 
 use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail, script::RowFates};
-use lazypage_script::{PageSource, SourceSnapshot};
+use lazypage_executor::{PageSource, SourceSnapshot};
 use parking_lot::Mutex;
 
 use super::{

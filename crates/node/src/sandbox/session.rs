@@ -9,7 +9,7 @@ use lazypage_core::{
     script::{Script, TableRowids},
     wire::SnapshotInfo,
 };
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 use lazypage_shard::SnapshotView;
 use lazypage_transport::batch::yield_if_overdue;
 

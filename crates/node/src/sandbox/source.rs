@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use lazypage_core::{PageIndex, PageSet, Result, script::TableRowids, wire::SnapshotInfo};
-use lazypage_script::SourceSnapshot;
+use lazypage_executor::SourceSnapshot;
 use lazypage_sequencer::PendingPages;
 use lazypage_shard::SnapshotView;
 use parking_lot::Mutex;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use lazypage_core::{PageIndex, Result, bail, count_memory_bytes, limits::MAX_INLINE_COMMIT_BYTES};
-use lazypage_script::{
+use lazypage_executor::{
     ConnectionPool, DirtyPages, Execution, PooledConnection, Sandbox, is_terminal_error,
 };
 use parking_lot::Mutex;

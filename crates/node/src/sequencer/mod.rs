@@ -19,7 +19,7 @@ use std::{
 };
 
 use lazypage_core::{Error, Lsn, Result, TransactionId, error};
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
 };

@@ -11,7 +11,7 @@ use lazypage_core::{
     script::{Rows, Script},
     wire::SnapshotInfo,
 };
-use lazypage_script::RunOptions;
+use lazypage_executor::RunOptions;
 use lazypage_sequencer::{Effect, Entry, Head, rules::check_base};
 use lazypage_shard::{PageChange, WriteProposal};
 

@@ -7,10 +7,11 @@
 
 use lazypage_client::{Statement, Value, params};
 use lazypage_core::{PageSet, Result, bail, error};
+use lazypage_sqlite_format::cells::{Cell, Header, PageNumber, TreePage, describe_malformed_page};
+use lazypage_sqlite_format::quote_identifier;
 
 use crate::row_changes::Commit;
-use crate::row_changes::format::{Cell, Header, PageNumber, TreePage, describe_malformed_page};
-use crate::row_changes::table::{Table, quote_name};
+use crate::row_changes::table::Table;
 
 /// SQLite's own limit.
 const MAX_TREE_DEPTH: usize = 20;
@@ -115,7 +116,8 @@ impl<'a> TreeRanges<'a> {
             Vec::from_iter((1..=argument_count).map(|number| format!("column{number}")));
         let (arguments, row) = (arguments.join(", "), vec!["?"; argument_count].join(", "));
         // The subquery names the table for the listing of a conflict, and for the order of queued writes.
-        let (key_name, table_name) = (&table.list_quoted_key_names()[0], quote_name(&table.name));
+        let (key_name, table_name) =
+            (&table.list_quoted_key_names()[0], quote_identifier(&table.name));
         let build_query = |ranges: &[KeyRange]| {
             let mut parameters = vec![Value::from(tree_name)];
             for KeyRange { low, high, entry_count } in ranges {
@@ -138,7 +140,8 @@ impl KeyRange {
     /// Returns the query of `columns` in this range of `table`. Its last parameter is its LIMIT, which
     /// keeps it from reading the next leaf. The caller raises that for later snapshots.
     pub fn build_rowid_query(&self, table: &Table, columns: &str) -> Statement {
-        let [name, rowid] = [&table.name, table.get_rowid_name().unwrap_or("")].map(quote_name);
+        let [name, rowid] =
+            [&table.name, table.get_rowid_name().unwrap_or("")].map(quote_identifier);
         let [low, high] = [&self.low, &self.high].map(|bound| bound.as_ref()?.rowid);
         let low = low.map_or(i64::MIN, |divider| divider.saturating_add(1));
         let sql = format!(

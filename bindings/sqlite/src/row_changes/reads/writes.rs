@@ -15,6 +15,7 @@ use std::rc::Rc;
 use lazypage_client::Value;
 use lazypage_core::script::RowChangeKind;
 use lazypage_core::{PageSet, Result};
+use lazypage_sqlite_format::quote_identifier;
 
 use super::Reads;
 use super::filters::Filter;
@@ -22,7 +23,6 @@ use super::program::{Program, Programs};
 use crate::bound_sql::BoundSql;
 use crate::page_accesses::PageAccesses;
 use crate::row_changes::events::{RowKey, StatementRun};
-use crate::row_changes::table::quote_name;
 use crate::row_changes::target::Target;
 use crate::row_changes::{Commit, WrittenTable};
 use crate::words::{Names, format_clause, has_subquery, list_equalities};
@@ -66,7 +66,7 @@ fn build_match_query(write: &WriteStatement, target: &Target) -> Option<String> 
         let is_parameter = value.strip_prefix('?').is_some_and(|rest| rest.parse::<u32>().is_ok());
         has_subquery(value) || !(write.joined_tables.is_empty() || is_parameter)
     });
-    let columns = key_names.map(|name| format!("{}.{name}", quote_name(&write.alias)));
+    let columns = key_names.map(|name| format!("{}.{name}", quote_identifier(&write.alias)));
     let columns = Vec::from_iter(columns.chain(values.map(str::to_owned)));
     let clauses = [
         format!("{}SELECT {}", write.with_clause, columns.join(", ")),

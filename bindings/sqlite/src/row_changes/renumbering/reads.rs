@@ -3,10 +3,10 @@
 use lazypage_client::{ReadOptions, Rows, Script, Statement, Value};
 use lazypage_core::Result;
 use lazypage_core::script::{RowChange, RowChangeKind, TokenQuery};
+use lazypage_sqlite_format::quote_identifier;
 
 use super::{Renumbering, format_cell, is_application_query};
 use crate::bound_sql::{BoundSql, Parameter, normalize_sql};
-use crate::row_changes::table::quote_name;
 use crate::words::{
     has_keyword, has_subquery, list_equalities, split_before, split_words, strip_keyword,
 };
@@ -75,15 +75,18 @@ impl Renumbering<'_> {
         let Some(table) = self.tables.get(&change.table.to_ascii_lowercase()) else {
             return Ok(None);
         };
-        let (terms, parameters): (Vec<_>, _) =
-            change.key.iter().map(|(name, it)| (quote_name(name) + " IS ?", it.clone())).unzip();
+        let (terms, parameters): (Vec<_>, _) = change
+            .key
+            .iter()
+            .map(|(name, it)| (quote_identifier(name) + " IS ?", it.clone()))
+            .unzip();
         let (columns, _) = table.format_selection(|it| {
             !self.written_cells.contains(&format_cell(change, it))
                 && table.columns.iter().any(|column| column.name == it)
         });
         let sql = format!(
             "SELECT {columns} FROM {} WHERE {}",
-            quote_name(&table.name),
+            quote_identifier(&table.name),
             terms.join(" AND ")
         );
         let script = Script {

@@ -4,7 +4,7 @@ use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result};
 use lazypage_core::{limits::check_limit, script::tokens::tokenize};
-use lazypage_script::is_complete_sql;
+use lazypage_executor::is_complete_sql;
 
 /// Holds the hexadecimal literal of a 128 MiB blob.
 const MAX_STATEMENT_BYTES: usize = 257 << 20;
@@ -77,7 +77,7 @@ pub fn read_lines(mut input: impl BufRead) -> impl Iterator<Item = Result<String
 
 #[cfg(test)]
 mod tests {
-    use lazypage_script::split_statements;
+    use lazypage_executor::split_statements;
     use proptest::prelude::*;
 
     use super::*;

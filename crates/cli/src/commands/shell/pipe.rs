@@ -6,7 +6,7 @@
 use anyhow::{Result, anyhow};
 use lazypage_client::TransactionBoundaries;
 use lazypage_core::{limits::check_limit, script::tokens::tokenize};
-use lazypage_script::{Verb, find_verb, may_write};
+use lazypage_executor::{Verb, find_verb, may_write};
 
 use super::{Command, Shell};
 

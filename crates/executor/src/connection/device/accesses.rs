@@ -1,0 +1,250 @@
+//! Derives the [`ScriptAccesses`] of a write by compiling it, which needs only the schema's pages.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::{
+    Script, ScriptAccesses, Setting, TableAccess, TablePart, Value, hash_name,
+};
+use lazypage_core::{Result, TableAction};
+use lazypage_sqlite_format::unquote_token;
+use lazypage_vfs::PageSource;
+
+use crate::schema::Schema;
+use crate::session::Session;
+use crate::{Connection, RunOptions, Verb, find_verb, may_write};
+
+/// The tables and modules whose rows describe other tables.
+const DERIVED_TABLES: [&str; 4] = ["sqlite_sequence", "dbstat", "fts5vocab", "fts4aux"];
+
+/// Returns whether a statement of `script` may change something other than rows.
+pub fn may_change_schema(script: &Script) -> bool {
+    script.statements.iter().any(|statement| match find_verb(&statement.sql) {
+        Verb::Vacuum | Verb::Rename => true,
+        Verb::Pragma => {
+            may_write(&statement.sql)
+                || tokenize(&statement.sql).any(|token| token.is_keyword("writable_schema"))
+        }
+        _ => tokenize(&statement.sql).find(|token| token.text != ";").is_some_and(|token| {
+            ["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"].iter().any(|it| token.is_keyword(it))
+        }),
+    })
+}
+
+/// Returns the part of `table` that a read or an assignment of `column` concerns.
+fn find_part(schema: &Schema, table: &str, column: &str, is_assigned: bool) -> TablePart {
+    let Some(table) = schema.tables_by_storage.get(table).filter(|it| it.is_ordinary()) else {
+        return TablePart::All;
+    };
+    let is_rowid = ["", "ROWID"].contains(&column) || table.rowid_alias.as_deref() == Some(column);
+    match table.columns.iter().find(|it| it.name == column) {
+        Some(stored) if !(is_assigned && stored.is_primary_key) => {
+            TablePart::Column(hash_name(column))
+        }
+        None if is_rowid && !is_assigned => TablePart::Rows,
+        // A generated column depends on other columns.
+        _ => TablePart::All,
+    }
+}
+
+/// Returns whether `sql` may compare columns that SQLite does not report as read.
+fn has_implicit_join_columns(sql: &str) -> bool {
+    tokenize(sql).any(|token| token.is_keyword("USING") || token.is_keyword("NATURAL"))
+}
+
+/// Returns the table and the SQL of each definition that matches the SQL `condition`.
+fn list_definitions(session: &Session, condition: &'static str) -> Result<Vec<(String, String)>> {
+    let query = format!("SELECT tbl_name, sql FROM main.sqlite_schema WHERE {condition}");
+    let convert_row = |row: Vec<Value>| match <[Value; 2]>::try_from(row) {
+        Ok([Value::Text(table), Value::Text(sql)]) => Some((table, sql)),
+        _ => None,
+    };
+    Ok(session.handle.query_rows(&query)?.into_iter().filter_map(convert_row).collect())
+}
+
+/// Returns what an assignment of `column` writes through the constraints in `definition`. All columns
+/// that a constraint or a generated column names share one part.
+fn find_constrained_part(definition: &str, column: &str) -> Option<TablePart> {
+    let names =
+        tokenize(definition).filter(|it| unquote_token(it.text).eq_ignore_ascii_case(column));
+    let is_index = tokenize(definition).take(3).any(|token| token.is_keyword("INDEX"));
+    match tokenize(definition).any(|token| token.is_keyword("REPLACE")) {
+        true => Some(TablePart::All),
+        false => (names.count() > usize::from(!is_index)).then(|| TablePart::Column(hash_name(""))),
+    }
+}
+
+/// Returns `None` if the tables that a statement reads are not known.
+fn collect_accesses<'a>(
+    session: &mut Session,
+    statements: impl Iterator<Item = &'a str>,
+) -> Result<Option<[BTreeSet<TableAccess>; 2]>> {
+    let schema = session.load_schema()?;
+    let hash_table = |name: &str| {
+        let shadow = schema.tables_by_storage.get(name).or(schema.spatial_tables.get(name));
+        hash_name(shadow.map_or(name, |table| &table.owner))
+    };
+    let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
+    let mut constraints = None;
+    let virtual_tables = list_definitions(session, "type = 'table' AND rootpage = 0")?;
+    // Such a table changes with others, although SQLite reports no write of it.
+    let is_derived_table = |name: &str| {
+        let is_derived = |name: &str| DERIVED_TABLES.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let definition = virtual_tables.iter().find(|(table, _)| table.eq_ignore_ascii_case(name));
+        let owner = name.rsplit_once('_').map_or("", |(owner, _)| owner);
+        is_derived(name)
+            || virtual_tables.iter().any(|(table, _)| table.eq_ignore_ascii_case(owner))
+            || definition
+                .is_some_and(|(_, sql)| tokenize(sql).any(|it| is_derived(&unquote_token(it.text))))
+    };
+    for sql in statements {
+        let prepared = session.prepare_statement(sql)?;
+        let accesses = &prepared.accesses;
+        let programs = match accesses.contexts.is_empty() {
+            true => Vec::new(),
+            false => list_definitions(
+                session,
+                "type IN ('view', 'trigger') AND (sql LIKE '%natural%' OR sql LIKE '%using%')",
+            )?,
+        };
+        if has_implicit_join_columns(sql)
+            || programs.iter().any(|it| has_implicit_join_columns(&it.1))
+        {
+            return Ok(None);
+        }
+        // Without triggers and views, only a foreign key reads a table that the SQL does not name.
+        let target = accesses.target.as_ref().filter(|_| accesses.contexts.is_empty());
+        let is_parent_lookup = |table: &str| {
+            let child = target.and_then(|(_, name)| schema.tables_by_storage.get(name));
+            let mut references = child.iter().flat_map(|child| &child.references);
+            references.any(|reference| reference.parent_name.eq_ignore_ascii_case(table))
+                && !table.contains(['"', '\'', '`'])
+                && !tokenize(sql).any(|token| unquote_token(token.text).eq_ignore_ascii_case(table))
+        };
+        let ordering_columns = prepared.compiled.list_ordering_columns();
+        for (table, column) in accesses.read_columns.iter().chain(&ordering_columns) {
+            // Its own statements read its content table, and are compiled only when it runs.
+            let full_text = schema.full_text_tables.get(table);
+            let has_external_content = full_text.is_some_and(|it| it.argument_table.is_some());
+            if has_external_content && !accesses.written_tables.contains(table) {
+                return Ok(None);
+            }
+            if is_derived_table(table) {
+                return Ok(None);
+            }
+            let mut part = find_part(&schema, table, column, false);
+            if part == TablePart::Rows && is_parent_lookup(table) {
+                // A child is deleted whether or not its parent exists.
+                if matches!(target, Some((TableAction::Delete, _))) {
+                    continue;
+                }
+                part = TablePart::ParentRows;
+            }
+            read.insert((hash_table(table), part));
+        }
+        // UPDATE, DELETE and `rebuild` read the external content only when they run.
+        let full_text_tables =
+            accesses.written_tables.iter().filter_map(|it| schema.full_text_tables.get(it));
+        for content_name in full_text_tables.filter_map(|it| it.content_name.as_ref()) {
+            let mut tables = schema.tables_by_storage.iter().filter(|(_, it)| it.is_ordinary());
+            let Some((name, _)) = tables.find(|(it, _)| it.eq_ignore_ascii_case(content_name))
+            else {
+                return Ok(None);
+            };
+            read.insert((hash_table(name), TablePart::All));
+        }
+        let may_replace = tokenize(sql)
+            .zip(tokenize(sql).skip(1))
+            .any(|(token, next)| token.is_keyword("REPLACE") && next.text != "(");
+        for (table, columns) in &accesses.assigned_columns {
+            let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
+            let parts = parts.chain(may_replace.then_some(TablePart::All));
+            let constraints = match &mut constraints {
+                Some(constraints) => constraints,
+                slot => slot.insert(list_definitions(
+                    session,
+                    "type = 'table' OR (type = 'index' AND sql LIKE '%unique%')",
+                )?),
+            };
+            let definitions = constraints.iter().filter(|it| it.0.eq_ignore_ascii_case(table));
+            let parts = parts.chain(definitions.flat_map(|(_, definition)| {
+                columns.iter().filter_map(|column| find_constrained_part(definition, column))
+            }));
+            written.extend(parts.map(|part| (hash_table(table), part)));
+        }
+        let only_inserts = matches!(target, Some((TableAction::Insert, _)))
+            && accesses.resized_tables.len() == 1
+            && !may_replace;
+        let part = if only_inserts { TablePart::NewRows } else { TablePart::All };
+        written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), part)));
+    }
+    Ok(Some([read, written]))
+}
+
+/// Returns whether `sql` can read nothing but the keys of its own table and of its parent rows.
+fn reads_only_keys(session: &mut Session, sql: &str) -> Result<bool> {
+    let (schema, prepared) = (session.load_schema()?, session.prepare_statement(sql)?);
+    let is_key = |(table, column): &(String, String)| {
+        let table = schema.tables_by_storage.get(table).filter(|table| table.is_ordinary());
+        table.is_some_and(|table| {
+            find_part(&schema, &table.name, column, false) == TablePart::Rows
+                || table.columns.iter().any(|each| each.name == *column && each.is_primary_key)
+        })
+    };
+    let has_conflict_clause = |sql: &str| {
+        tokenize(sql).any(|token| token.is_keyword("CONFLICT") || token.is_keyword("IGNORE"))
+    };
+    let accesses = &prepared.accesses;
+    let is_delete = matches!(accesses.target, Some((TableAction::Delete, _)));
+    let source_count = tokenize(sql).filter(|token| token.is_keyword("FROM")).count();
+    let mut definitions = list_definitions(session, "type = 'table'")?;
+    definitions.retain(|(table, _)| accesses.written_tables.contains(table));
+    Ok(accesses.contexts.is_empty()
+        && source_count == usize::from(is_delete)
+        && accesses.read_columns.iter().all(is_key)
+        && !has_conflict_clause(sql)
+        && !definitions.iter().any(|(_, sql)| has_conflict_clause(sql)))
+}
+
+impl<S: PageSource + 'static> Connection<S> {
+    /// Returns whether `script` stores the same values in a row on every snapshot that has this schema.
+    pub fn has_constant_changes(&mut self, script: &Script) -> Result<bool> {
+        if may_change_schema(script) {
+            return Ok(false);
+        }
+        self.begin_transaction(&Script::default(), &RunOptions::default())?;
+        let result = self.run_in_environment(|connection| {
+            script.statements.iter().try_fold(true, |is_constant, statement| {
+                // A pragma can take effect while it is compiled.
+                Ok(is_constant
+                    && find_verb(&statement.sql) != Verb::Pragma
+                    && reads_only_keys(&mut connection.session, &statement.sql)?)
+            })
+        });
+        self.rollback_transaction();
+        result
+    }
+
+    /// Returns what `script` and its read token can access. It must not change the schema.
+    pub fn list_accesses(&mut self, script: &Script) -> Result<ScriptAccesses> {
+        let queries = script.based_on.iter().flat_map(|token| &token.queries);
+        let statements = queries.map(|query| &query.statement).chain(&script.statements);
+        let (pragmas, statements): (BTreeSet<_>, BTreeSet<_>) =
+            statements.map(|it| it.sql.as_str()).partition(|sql| find_verb(sql) == Verb::Pragma);
+        let mut settings = script.settings;
+        // The pragmas are not run, so everything that they could enable is.
+        if !pragmas.is_empty() {
+            settings =
+                settings.with(Setting::ForeignKeys, true).with(Setting::RecursiveTriggers, true);
+        }
+        self.begin_transaction(&Script { settings, ..Script::default() }, &RunOptions::default())?;
+        let accesses = self.run_in_environment(|connection| {
+            collect_accesses(&mut connection.session, statements.into_iter())
+        });
+        self.rollback_transaction();
+        Ok(accesses?.map_or(ScriptAccesses::AnyRows, |sets| {
+            let [read, written] = sets.map(Vec::from_iter);
+            ScriptAccesses::Listed { read, written }
+        }))
+    }
+}

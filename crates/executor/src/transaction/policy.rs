@@ -1,0 +1,119 @@
+//! What a transaction's mode and token permit.
+
+use lazypage_core::script::{Setting, Settings};
+use lazypage_core::{Result, bail};
+use lazypage_patched_sqlite::authorizer::{Accesses, check_table_permission};
+
+use super::Transaction;
+use crate::RunMode;
+use crate::schema::Schema;
+use crate::session::Session;
+use crate::statement::PreparedStatement;
+use crate::statement::lexer::Verb;
+
+/// The value of each setting that switches off a rule of the schema.
+const PRIVILEGED_SETTINGS: [(Setting, bool); 3] = [
+    (Setting::ForeignKeys, false),
+    (Setting::Triggers, false),
+    (Setting::IgnoreCheckConstraints, true),
+];
+
+impl Transaction {
+    pub(super) fn check_settings(&self, settings: Settings) -> Result<()> {
+        if self.deny_writes {
+            return Ok(());
+        }
+        for (setting, value) in PRIVILEGED_SETTINGS {
+            if self.deny_ddl && settings.get(setting) == value {
+                bail!(
+                    PermissionDenied,
+                    "setting {} to {value} needs `write` access",
+                    setting.get_name()
+                );
+            }
+        }
+        if settings.get(Setting::WritableSchema) && !self.is_local {
+            bail!(SqlError, "PRAGMA writable_schema is allowed only in strict mode");
+        }
+        Ok(())
+    }
+
+    /// Refuses a write whose tables would not behave as their definitions say, or cannot be compared.
+    pub(super) fn check_written_tables(
+        &self,
+        settings: Settings,
+        schema: &Schema,
+        accesses: &Accesses,
+    ) -> Result<()> {
+        let mut names = accesses.written_tables.iter().chain(&accesses.contexts);
+        if self.deny_ddl
+            && settings.get(Setting::CaseSensitiveLike)
+            && let Some(name) =
+                names.find(|it| schema.like_tables.contains(&it.to_ascii_lowercase()))
+        {
+            bail!(
+                PermissionDenied,
+                "the schema of {name} uses LIKE, so case_sensitive_like needs `write` access"
+            );
+        }
+        // Its columns cannot be looked up by the converted name.
+        let mut tables =
+            accesses.written_tables.iter().filter_map(|it| schema.tables_by_storage.get(it));
+        if !self.is_local
+            && let Some(table) = tables.find(|it| it.columns.is_empty() && it.rowid_alias.is_none())
+        {
+            bail!(
+                Unsupported,
+                "the name of table {} is not UTF-8: write it in strict mode",
+                table.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Refuses a statement before it runs.
+    pub(super) fn check_statement(
+        &self,
+        session: &Session,
+        prepared: &PreparedStatement,
+    ) -> Result<()> {
+        let (accesses, verb) = (&prepared.accesses, prepared.verb);
+        if self.deny_writes && prepared.is_write {
+            bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
+        }
+        let writes_statistics =
+            || accesses.written_tables.iter().any(|it| it.starts_with("sqlite_stat"));
+        if self.deny_ddl && (accesses.changes_schema || writes_statistics()) {
+            bail!(PermissionDenied, "a schema change needs `write` access");
+        }
+        // SQLite then forgets the violations that it has deferred.
+        if self.deny_ddl
+            && self.has_pending_work
+            && accesses.defers_foreign_keys.is_some()
+            && session.handle.query_integer("PRAGMA defer_foreign_keys")? == 0
+        {
+            bail!(
+                PermissionDenied,
+                "switching defer_foreign_keys off after a write needs `write` access"
+            );
+        }
+        if let Some((action, table)) = accesses.target.as_ref().filter(|_| !accesses.changes_schema)
+        {
+            let tracker = session.tracker.borrow();
+            check_table_permission(tracker.permissions.as_ref(), *action, table)?;
+        }
+        if verb == Verb::VacuumInto {
+            bail!(SqlError, "VACUUM INTO is not allowed; export the volume instead");
+        }
+        if verb == Verb::Vacuum && (self.is_sandboxed || self.mode != RunMode::Plain) {
+            bail!(SqlError, "VACUUM is allowed only in strict mode");
+        }
+        if accesses.creates_temporary_object && (!self.is_local || self.is_interactive) {
+            bail!(
+                SqlError,
+                "a temporary object is allowed only in strict mode, in one call that also drops it"
+            );
+        }
+        Ok(())
+    }
+}
