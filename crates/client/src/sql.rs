@@ -3,7 +3,6 @@
 mod attempt;
 mod duplicates;
 mod numbers;
-mod overtaking;
 mod pins;
 mod portability;
 mod pragma;

@@ -1,21 +1,19 @@
 //! One attempt at a SQL write: its run on the device, and the outbox entry that results.
 
-use std::{cell::Cell, collections::BTreeSet, sync::Arc};
+use std::{cell::Cell, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{
-        Conflict, ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn,
-    },
+    script::{ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn},
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_executor::{
     Execution, Omission, RunMode, RunOptions, Verb, capture_time_zone, find_verb,
     is_terminal_error, may_change_schema, may_write,
 };
-use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
+use lazypage_replica::{OutboxEntry, WriteMode};
 
-use super::{ReadOptions, session::Session};
+use super::{ReadOptions, session::Session, write::checked::limit_expectations};
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
     pending_write::Submission, view::View,
@@ -37,7 +35,7 @@ pub(super) struct Attempt<'a> {
     pub may_overtake: bool,
     pub start_statistics: Statistics,
     /// The view and script of a local run that assumed a constraint to hold.
-    unchecked_run: Cell<Option<(View, Arc<Script>)>>,
+    pub unchecked_run: Cell<Option<(View, Arc<Script>)>>,
 }
 
 impl<'a> Attempt<'a> {
@@ -217,18 +215,7 @@ impl Replica {
         attempt: &Attempt,
     ) -> Result<Option<(Session, Execution)>> {
         if attempt.mode == WriteMode::Script && attempt.is_online {
-            // Only a run gives the token that a correction on the same screen is based on, and shows
-            // whether the write uses the rows of a failed one. The server decides whether it fails.
-            let needs_run =
-                script.based_on.is_some() || self.engine.lock().state.has_unreported_failure();
-            let run_script = |view| {
-                let mut session = self.open_write_session(view, attempt, true)?;
-                let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
-                Ok((session, execution))
-            };
-            return Ok(needs_run
-                .then(|| self.engine.open_view().and_then(run_script).ok())
-                .flatten());
+            return Ok(self.run_before_sending(script, attempt));
         }
         if attempt.may_overtake
             && let Some(view) = self.open_overtaking_view(script)?
@@ -273,7 +260,7 @@ impl Replica {
     }
 
     /// Runs a write for the first time. Nobody has seen its rowids, so it gets others if one is taken.
-    fn run_with_free_rowids(
+    pub(super) fn run_with_free_rowids(
         &self,
         session: &mut Session,
         script: &Arc<Script>,
@@ -298,26 +285,6 @@ impl Replica {
             self.engine.lock().state.release_rowid_slot();
         }
         is_taken
-    }
-
-    /// Replaces the conflict of a constraint that the local run could not check by the error that
-    /// it has with all pages, so that the error does not depend on the cache.
-    pub(super) fn explain_constraint_conflict(&self, error: Error, attempt: &Attempt) -> Error {
-        let is_constraint = |conflict: &Conflict| conflict.kind == ConflictKind::ConstraintChanged;
-        let run = attempt.unchecked_run.take();
-        let Some((view, script)) =
-            run.filter(|_| error.conflict.as_deref().is_some_and(is_constraint))
-        else {
-            return error;
-        };
-        let options = RunOptions { skip_row_guards: true, ..RunMode::Replay.into() };
-        let session = Session::open(&self.engine, view, true);
-        match session.and_then(|mut session| session.run_script(&script, options)) {
-            Err(cause) if cause.kind == ErrorKind::SqlError => {
-                Error { transaction_id: error.transaction_id, ..cause }
-            }
-            _ => error,
-        }
     }
 
     pub(super) fn open_write_session(
@@ -479,13 +446,7 @@ impl Replica {
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         if is_strict {
-            let mut pages = session.build_page_write(&execution)?;
-            pages.user_version = script.user_version;
-            // The device has compared the token's results, but cannot know which rows were replaced.
-            let queries = script.based_on.iter().flat_map(|token| (0..).zip(&token.queries));
-            pages.token_bases =
-                queries.filter_map(|(index, query)| Some((index, *query.basis.clone()?))).collect();
-            entry.pages = Some(Arc::new(pages));
+            entry.pages = Some(Arc::new(session.build_page_write(&execution, &script)?));
         }
         let mut recorded = execution.script.take();
         let is_exact = session.get_omission() < Omission::Writes;
@@ -543,35 +504,11 @@ fn is_vacuum(statement: &Statement) -> bool {
     find_verb(&statement.sql) == Verb::Vacuum
 }
 
-/// Leaves the changes to `skipped_tables` to a later recording with all pages. That recording still
-/// verifies everything that the application could see.
-fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
-    let writes = script.statements.iter_mut().filter(|statement| may_write(&statement.sql));
-    for expectation in writes.filter_map(|statement| statement.expect.as_mut()) {
-        expectation.tables.retain(|changes| !skipped_tables.contains(&changes.table));
-        (expectation.is_partial, expectation.parents) = (true, Default::default());
-    }
-}
-
 impl Session {
     pub(super) fn list_accesses(&mut self, script: &Script) -> ScriptAccesses {
         if may_change_schema(script) {
             return ScriptAccesses::Unknown;
         }
         self.get_connection().list_accesses(script).unwrap_or(ScriptAccesses::AnyRows)
-    }
-
-    fn build_page_write(&mut self, execution: &Execution) -> Result<PageWrite> {
-        let reader = self.get_reader();
-        let mut overlay = reader.view.create_changes();
-        if let Some(changes) = &execution.changes {
-            overlay.set_page_count(changes.get_page_count());
-            for page in changes.iter() {
-                page.and_then(|(index, page)| overlay.write_page(index, &page))?;
-            }
-        }
-        let mut pages = reader.build_page_write(&overlay)?;
-        pages.keys = execution.keys.clone();
-        Ok(pages)
     }
 }

@@ -6,8 +6,7 @@
 use lazypage_core::{ErrorKind, Result, script::Script};
 use lazypage_replica::OutboxEntry;
 
-use super::attempt::Attempt;
-use crate::{Replica, WriteResult, engine::Retry, view::View};
+use crate::{Replica, WriteResult, engine::Retry, sql::attempt::Attempt, view::View};
 
 impl Replica {
     pub(super) fn count_background_scripts(&self) -> usize {
@@ -36,7 +35,7 @@ impl Replica {
     }
 
     /// Returns the head without the queued writes, if `script` can overtake all of them.
-    pub(super) fn open_overtaking_view(&self, script: &Script) -> Result<Option<View>> {
+    pub(in crate::sql) fn open_overtaking_view(&self, script: &Script) -> Result<Option<View>> {
         self.engine.sync_ahead_of_uploads(&mut Retry::new(&self.engine))?;
         let view = View::create_confirmed(&mut self.engine.lock())?;
         let accesses = self.open_session(view.clone(), true)?.list_accesses(script);

@@ -1,0 +1,79 @@
+//! `checked` writes: the limits of their recording, their refusals and their retries.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::{
+    Error, ErrorKind, Result,
+    script::{Conflict, ConflictKind, Script},
+};
+use lazypage_executor::{RunMode, RunOptions, may_write};
+use lazypage_replica::{WriteMode, derive_retry_id};
+
+use crate::{
+    Replica, WriteResult,
+    sql::{attempt::Attempt, session::Session},
+};
+
+/// Returns whether `error` says that a recorded expectation does not hold.
+fn is_expectation_failure(error: &Error) -> bool {
+    use ConflictKind::*;
+    let kind = error.conflict.as_ref().map(|conflict| conflict.kind);
+    error.transaction_id.is_some()
+        && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidTaken))
+}
+
+/// Leaves the changes to `skipped_tables` to a later recording with all pages. That recording still
+/// verifies everything that the application could see.
+pub(in crate::sql) fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
+    let writes = script.statements.iter_mut().filter(|statement| may_write(&statement.sql));
+    for expectation in writes.filter_map(|statement| statement.expect.as_mut()) {
+        expectation.tables.retain(|changes| !skipped_tables.contains(&changes.table));
+        (expectation.is_partial, expectation.parents) = (true, Default::default());
+    }
+}
+
+impl Replica {
+    /// Replaces the conflict of a constraint that the local run could not check by the error that
+    /// it has with all pages, so that the error does not depend on the cache.
+    pub(super) fn explain_constraint_conflict(&self, error: Error, attempt: &Attempt) -> Error {
+        let is_constraint = |conflict: &Conflict| conflict.kind == ConflictKind::ConstraintChanged;
+        let run = attempt.unchecked_run.take();
+        let Some((view, script)) =
+            run.filter(|_| error.conflict.as_deref().is_some_and(is_constraint))
+        else {
+            return error;
+        };
+        let options = RunOptions { skip_row_guards: true, ..RunMode::Replay.into() };
+        let session = Session::open(&self.engine, view, true);
+        match session.and_then(|mut session| session.run_script(&script, options)) {
+            Err(cause) if cause.kind == ErrorKind::SqlError => {
+                Error { transaction_id: error.transaction_id, ..cause }
+            }
+            _ => error,
+        }
+    }
+
+    /// Runs a checked write on the server's head, where it cannot lose.
+    ///
+    /// The application has seen nothing of a run on the device, so repeating that until it commits
+    /// has the same effect, takes more round trips and can starve (journal/decisions/write-retries.md).
+    pub(super) fn retry_on_head(
+        &self,
+        script: &Script,
+        mut attempt: Attempt,
+    ) -> Result<WriteResult> {
+        attempt.mode = WriteMode::Script;
+        attempt.allows_no_change = true;
+        loop {
+            // The next checked write needs a snapshot that includes this one.
+            self.engine.lock().request_sync_with_write();
+            match self.start_write(script, &attempt)?.wait_and_remove_if_refused() {
+                // The id was supplied by the application, and has lost before.
+                Err(error) if is_expectation_failure(&error) => {
+                    attempt.reference.id = derive_retry_id(attempt.reference.id);
+                }
+                result => return result,
+            }
+        }
+    }
+}
