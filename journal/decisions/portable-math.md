@@ -42,7 +42,7 @@ rebuilds during the first sync. It does so after that device's writes, which the
 
 ## Limits
 
-- A function cannot tell for which attached database it is called. One connection cannot serve both a volume's math index and an ordinary file's.
+- A function cannot tell for which attached database it is called. So the extension chooses a library for each statement (see the bug's page).
 - The rebuild covers all expression indexes and partial indexes of the volume, with default settings. It fails if one of them needs a function
   of the application.
 - SQLite's conversions between text and REAL changed between its versions, and are not replaced in the extension.

@@ -43,6 +43,8 @@ pub struct ConnectionState {
     has_disabled_foreign_keys: AtomicBool,
     /// Whether `PRAGMA case_sensitive_like` has replaced the function `like`.
     pub has_like_pragma: AtomicBool,
+    /// Whether the trace has reported a CREATE or ALTER statement that calls a math function.
+    pub may_have_created_math_index: AtomicBool,
     /// Also has the temporary triggers, whose reads are just as unknown.
     pub temporary_view_names: Mutex<BTreeSet<String>>,
     /// The pragmas that are set to a value which a script cannot run with.
@@ -98,6 +100,11 @@ impl ConnectionState {
     /// Notes that the connection starts `statement`.
     pub fn observe_statement(&self, statement: RunningStatement) {
         let sql = if statement.is_read_only() { String::new() } else { statement.read_sql() };
+        if ["create", "alter"].iter().any(|keyword| strip_keyword(&sql, keyword).is_some())
+            && lazypage_vfs::has_math_call(&sql)
+        {
+            self.may_have_created_math_index.store(true, Ordering::Relaxed);
+        }
         let header =
             strip_keyword(&sql, "create").map_or("", |it| split_before(it, &NAME_TERMINATORS).0);
         if has_keyword(header, &["view", "trigger"]) && has_keyword(header, &["temp", "temporary"])

@@ -54,6 +54,7 @@ declare_host! {
     file_control @ 127: unsafe extern "C" fn(*mut c_void, *const c_char, c_int, *mut c_void) -> c_int;
     finalize @ 57: unsafe extern "C" fn(*mut c_void) -> c_int;
     free @ 58: unsafe extern "C" fn(*mut c_void);
+    get_auxdata @ 61: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_void;
     get_autocommit @ 60: unsafe extern "C" fn(*mut c_void) -> c_int;
     interrupt @ 64: unsafe extern "C" fn(*mut c_void);
     last_insert_rowid @ 65: unsafe extern "C" fn(*mut c_void) -> i64;
@@ -66,8 +67,8 @@ declare_host! {
     ) -> c_int;
     result_double @ 79: unsafe extern "C" fn(*mut c_void, f64);
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
-    result_error_code @ 146: unsafe extern "C" fn(*mut c_void, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
+    set_auxdata @ 92: unsafe extern "C" fn(*mut c_void, c_int, *const c_void, *const c_void);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);
     sql @ 153: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     step @ 94: unsafe extern "C" fn(*mut c_void) -> c_int;

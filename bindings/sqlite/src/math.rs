@@ -1,14 +1,22 @@
 //! Replaces the host's inexact math functions on each connection that has a volume.
 
+mod backup;
+mod library_choice;
+mod programs;
+
 use std::ffi::{CString, c_int, c_void};
 
-use lazypage_vfs::{FCNTL_USES_PLATFORM_MATH, MATH_FUNCTIONS, MathFunction, MathLibrary};
+use lazypage_core::{Error, Result};
+use lazypage_vfs::{MATH_FUNCTIONS, MathFunction, MathLibrary};
 
+pub use self::backup::rebuild_copied_indexes;
+use self::library_choice::choose_library;
+pub use self::library_choice::{UntracedWriteCheck, check_index_access, check_starting_statement};
 use crate::HOST;
 use crate::host_connection::HostConnection;
 
-const SQLITE_OK: c_int = 0;
-const SQLITE_IOERR: c_int = 10;
+/// All function calls of a statement share the auxiliary data of a negative argument index.
+const LIBRARY_SLOT: c_int = -0x4C_5A82;
 const SQLITE_INTEGER: c_int = 1;
 const SQLITE_FLOAT: c_int = 2;
 const SQLITE_UTF16BE: c_int = 3;
@@ -42,31 +50,28 @@ pub fn is_math_function(name: &str, encoding: &str) -> bool {
     encoding == "utf16be" && MATH_FUNCTIONS.iter().any(|function| function.name == name)
 }
 
-/// Returns the library that the indexes of the connection's databases need, or an error code.
-/// A function cannot tell for which database it is called, so one that is being written decides.
-fn choose_library(connection: HostConnection) -> Result<MathLibrary, c_int> {
-    let (mut library, mut highest_rank) = (MathLibrary::Platform, None);
-    for schema in connection.list_schemas().iter().filter(|schema| schema.is_durable) {
-        // Without a math index, the file control keeps this value.
-        let mut uses_platform_math: c_int = -1;
-        let argument = (&raw mut uses_platform_math).cast();
-        // SAFETY: `argument` has the type that the file control requires. Another VFS ignores it.
-        let code = unsafe { connection.control_file(schema, FCNTL_USES_PLATFORM_MATH, argument) };
-        let (candidate, rank) = match (code & 0xFF, uses_platform_math) {
-            (SQLITE_IOERR, _) => return Err(code),
-            // The transaction may create the first math index.
-            (SQLITE_OK, -1) if schema.has_write_lock => (MathLibrary::Portable, 2),
-            (SQLITE_OK, -1) => (MathLibrary::Portable, 0),
-            (SQLITE_OK, 0) => (MathLibrary::Portable, 2),
-            (SQLITE_OK, _) => (MathLibrary::Platform, 2),
-            // An ordinary file may have a math index.
-            _ => (MathLibrary::Platform, 1),
-        };
-        if highest_rank < Some((schema.has_write_lock, rank)) {
-            (library, highest_rank) = (candidate, Some((schema.has_write_lock, rank)));
+/// Returns the library of the statement that is calling a function. It is chosen once for each run.
+///
+/// # Safety
+/// `context` is that of the running function.
+unsafe fn get_statement_library(context: *mut c_void) -> Result<MathLibrary> {
+    let host = HOST.wait();
+    // SAFETY: guaranteed by the caller. The data of `LIBRARY_SLOT` is static.
+    unsafe {
+        if let Some(library) =
+            (host.get_auxdata)(context, LIBRARY_SLOT).cast::<MathLibrary>().as_ref()
+        {
+            return Ok(*library);
         }
+        let library: &'static MathLibrary =
+            match choose_library(HostConnection::new((host.context_db_handle)(context)))? {
+                MathLibrary::Portable => &MathLibrary::Portable,
+                MathLibrary::Platform => &MathLibrary::Platform,
+            };
+        let data = std::ptr::from_ref(library).cast();
+        (host.set_auxdata)(context, LIBRARY_SLOT, data, std::ptr::null());
+        Ok(*library)
     }
-    Ok(library)
 }
 
 unsafe extern "C" fn call_function(
@@ -85,12 +90,13 @@ unsafe extern "C" fn call_function(
             *value = (host.value_double)(argument);
         }
         let function: &MathFunction = &*(host.user_data)(context).cast();
-        let compute_result =
-            match choose_library(HostConnection::new((host.context_db_handle)(context))) {
-                Ok(MathLibrary::Portable) => function.compute_portably,
-                Ok(MathLibrary::Platform) => function.compute_on_platform,
-                Err(code) => return (host.result_error_code)(context, code),
-            };
+        let compute_result = match get_statement_library(context) {
+            Ok(MathLibrary::Portable) => function.compute_portably,
+            Ok(MathLibrary::Platform) => function.compute_on_platform,
+            Err(Error { message, .. }) => {
+                return (host.result_error)(context, message.as_ptr(), message.len() as c_int);
+            }
+        };
         (host.result_double)(context, compute_result(values[0], values[1]));
     }
 }

@@ -5,7 +5,8 @@
 mod export;
 mod import;
 #[cfg(feature = "sql")]
-mod math_indexes;
+#[doc(hidden)]
+pub mod math_indexes;
 mod pages;
 mod restore_marker;
 mod resume_file;

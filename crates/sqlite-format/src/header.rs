@@ -14,8 +14,11 @@ pub const SCHEMA_COOKIE: usize = 40;
 /// It is 0 without `auto_vacuum`.
 const LARGEST_ROOT_PAGE: usize = 52;
 const TEXT_ENCODING: usize = 56;
-/// SQLite reserves this field, and never reads it. See `crates/vfs/src/math_indexes.rs`.
+/// SQLite reserves this field and the next, and never reads them. See `math_indexes.rs` of `lazypage-vfs`.
 const PORTABLE_MARKER: usize = 72;
+/// The stored change counter when the marker was set. Plain SQLite increments that counter, so its
+/// first write to an export invalidates the marker.
+const MARKED_CHANGE_COUNTER: usize = 76;
 /// The page count is valid only if this field equals the change counter.
 pub const VERSION_VALID_FOR: usize = 92;
 pub const WAL_FORMAT: u8 = 2;
@@ -53,13 +56,23 @@ pub fn has_auto_vacuum(page: &[u8]) -> bool {
     read_field(page, LARGEST_ROOT_PAGE) != 0
 }
 
-pub fn has_portable_marker(page: &[u8]) -> bool {
+/// Returns whether `page`, in its presented form, has the portable marker.
+pub fn has_presented_marker(page: &[u8]) -> bool {
     read_u32(page, PORTABLE_MARKER) == Some(1)
 }
 
+/// Returns whether `page`, in its stored form, has a valid portable marker.
+pub fn has_portable_marker(page: &[u8]) -> bool {
+    has_presented_marker(page)
+        && read_field(page, MARKED_CHANGE_COUNTER) == read_field(page, CHANGE_COUNTER)
+}
+
+/// `page` is in its stored form.
 pub fn set_portable_marker(page: &mut [u8], is_set: bool) {
-    if is_set != has_portable_marker(page) {
+    if is_set || has_presented_marker(page) {
+        let change_counter = if is_set { read_field(page, CHANGE_COUNTER) } else { 0 };
         write_field(page, PORTABLE_MARKER, is_set.into());
+        write_field(page, MARKED_CHANGE_COUNTER, change_counter);
     }
 }
 

@@ -1,4 +1,4 @@
-//! The database header as SQLite sees it, which differs from the stored one in three fields.
+//! The database header as SQLite sees it, which differs from the stored one in four fields.
 //!
 //! - **Change counter.** SQLite drops its page cache when the counter changes. Stored counters can
 //!   be equal for different content, so SQLite sees a private counter that changes with every
@@ -7,12 +7,14 @@
 //! - **Schema cookie.** SQLite reloads the schema when the cookie changes. An offset is added when
 //!   it could otherwise see a cookie that it associates with another schema.
 //! - **File format versions.** A header from a WAL-mode file is presented as a rollback-mode one.
+//! - **Portable marker.** One that plain SQLite has invalidated is presented as absent.
 
 use std::collections::BTreeMap;
 
 use lazypage_sqlite_format::header::{
     CHANGE_COUNTER, FORMAT_VERSIONS, HEADER_BYTES, SCHEMA_COOKIE, VERSION_VALID_FOR, WAL_FORMAT,
-    has_valid_page_count, read_field, write_field,
+    has_portable_marker, has_presented_marker, has_valid_page_count, read_field,
+    set_portable_marker, write_field,
 };
 
 const MAX_KNOWN_COOKIE_COUNT: usize = 256;
@@ -90,6 +92,7 @@ impl HeaderView {
 
     /// Converts a stored page 0 to its presented form.
     pub fn present_page(&self, page: &mut [u8]) {
+        set_portable_marker(page, has_portable_marker(page));
         let valid_for = self.change_counter ^ u32::from(!has_valid_page_count(page));
         write_field(page, CHANGE_COUNTER, self.change_counter);
         write_field(page, VERSION_VALID_FOR, valid_for);
@@ -118,6 +121,7 @@ impl HeaderView {
             write_field(&mut page, CHANGE_COUNTER, 1);
             write_field(&mut page, VERSION_VALID_FOR, 1);
         }
+        set_portable_marker(&mut page, has_presented_marker(written));
         page
     }
 

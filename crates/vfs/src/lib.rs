@@ -28,7 +28,9 @@ pub use ffi::{
     FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK, FCNTL_USES_PLATFORM_MATH, SqliteFunctions,
 };
 pub use math_functions::{MATH_FUNCTIONS, MathFunction, MathLibrary};
-pub use math_indexes::{REBUILD_MATH_INDEXES_SQL, find_index_library};
+pub use math_indexes::{
+    REBUILD_MATH_INDEXES_SQL, SchemaRow, find_index_library, has_math_call, list_math_roots,
+};
 pub use memory::MemorySource;
 pub use partial::{Omission, PartialState, RowKey};
 pub use registration::{

@@ -11,6 +11,7 @@ use lazypage_sqlite_format::header::{HEADER_BYTES, read_u32, read_usable_size};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::PageSource;
+use crate::math_indexes::{list_math_roots, read_schema_rows};
 
 /// The header's page size, reserved bytes, schema cookie and format, and text encoding.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 4] = [16..18, 20..21, 40..48, 56..60];
@@ -56,6 +57,8 @@ pub struct SchemaPages {
     /// The result of [`compute_schema_digest`].
     pub digest: Option<u64>,
     pages: BTreeMap<PageIndex, Vec<u8>>,
+    /// The result of `list_math_roots`, once it is known.
+    math_roots: Option<PageSet>,
 }
 
 impl SchemaPages {
@@ -68,7 +71,17 @@ impl SchemaPages {
         let digest = compute_schema_digest(first_page, page_count, |index, page| {
             read_page(index, page).map(|()| _ = pages.insert(index, page.to_vec()))
         })?;
-        Ok(Self { digest: Some(digest), pages })
+        Ok(Self { digest: Some(digest), pages, math_roots: None })
+    }
+
+    /// Returns whether the page `index` is the root of a math index. `first_page` is page 0.
+    pub fn is_math_root(&mut self, first_page: &[u8], index: PageIndex) -> Result<bool> {
+        if self.math_roots.is_none() {
+            let read_page = &mut |index, page: &mut [u8]| self.read_page(index, page);
+            let rows = read_schema_rows(first_page, u32::MAX, read_page)?;
+            self.math_roots = Some(list_math_roots(&rows));
+        }
+        Ok(self.math_roots.as_ref().is_some_and(|numbers| numbers.contains(index + 1)))
     }
 
     pub fn has_any_page(&self, indexes: &PageSet) -> bool {

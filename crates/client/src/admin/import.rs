@@ -71,7 +71,7 @@ impl Admin {
             Err(error) => return Err(error),
         }
         #[cfg(feature = "sql")]
-        let rebuilt_pages = super::math_indexes::rebuild_math_indexes(path, &source)?;
+        let rebuilt_pages = super::math_indexes::rebuild_file_indexes(path, &source)?;
         #[cfg(feature = "sql")]
         let plan = match &rebuilt_pages {
             Some(pages) => plan_chunks(plan.page_size, pages.get_page_count())?,

@@ -1,4 +1,4 @@
-//! Rebuilds the math indexes of a file that is being imported, which the C library has built.
+//! Rebuilds the math indexes of a database that is copied into a volume, which the C library may have built.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,22 +37,28 @@ impl PageSource for FileSource {
     }
 }
 
-/// Returns the pages that replace those of the file. Returns `None` if the file has no math index, or
-/// if the rebuild needs a function of the application or violates a UNIQUE constraint. SQL on the
-/// volume then keeps using the C library.
-pub(super) fn rebuild_math_indexes(
+/// Calls [`rebuild_math_indexes`] for `file`.
+pub(super) fn rebuild_file_indexes(
     path: &Path,
     file: &Arc<IsolatedFile>,
 ) -> Result<Option<DirtyPages>> {
     let page_size = PageSize::new(file.page_size)?;
-    let mut source = FileSource { path: path.to_owned(), file: file.clone(), page_size };
-    let mut first_page = vec![0; page_size.as_usize()];
-    if file.page_count > 0 {
+    rebuild_math_indexes(FileSource { path: path.to_owned(), file: file.clone(), page_size })
+}
+
+/// Returns the pages that replace those of `source`. Returns `None` if it has no math index, or if
+/// the rebuild needs a function of the application or violates a UNIQUE constraint.
+pub fn rebuild_math_indexes(mut source: impl PageSource + 'static) -> Result<Option<DirtyPages>> {
+    let page_count = source.begin_read()?.page_count;
+    let mut first_page = vec![0; source.get_page_size().as_usize()];
+    if page_count > 0 {
         source.read_page(0, &mut first_page)?;
     }
     let mut read_page = |index, page: &mut [u8]| source.read_page(index, page);
-    // An export has the portable marker, but plain SQLite may have changed it since.
-    if find_index_library(&first_page, file.page_count, &mut read_page)?.is_none() {
+    let library = find_index_library(&first_page, page_count, &mut read_page)?;
+    source.end_read();
+    // In WAL mode, plain SQLite can change an export without invalidating its portable marker.
+    if library.is_none() {
         return Ok(None);
     }
     let statements = vec![Statement::new(REBUILD_MATH_INDEXES_SQL)];
