@@ -8,6 +8,7 @@ use lazypage_core::script::Value;
 use lazypage_core::{Error, Result, error};
 
 use crate::header::{HEADER_BYTES, read_u32};
+use crate::record::{iterate_fields, split_varint};
 
 const INTERIOR_INDEX_PAGE: u8 = 2;
 const INTERIOR_TABLE_PAGE: u8 = 5;
@@ -27,15 +28,9 @@ fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
 
 /// Removes a variable-length integer from the start of `bytes`.
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for _ in 0..8 {
-        let byte = *bytes.split_off_first()?;
-        value = value << 7 | u64::from(byte & 0x7F);
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    Some(value << 8 | u64::from(*bytes.split_off_first()?))
+    let value;
+    (value, *bytes) = split_varint(bytes)?;
+    Some(value)
 }
 
 /// The fields of the database header that the comparison needs.
@@ -89,34 +84,8 @@ impl Header {
             payload.extend(&page[4..self.usable_bytes]);
             number = read_u32(&page, 0).unwrap_or(0);
         }
-        self.decode_record(&payload).ok_or_else(|| error!(Corrupt, "a record is malformed"))
-    }
-
-    fn decode_record(&self, payload: &[u8]) -> Option<Vec<Value>> {
-        let mut types = payload;
-        let mut body = payload.get(usize::try_from(take_varint(&mut types)?).ok()?..)?;
-        types = types.get(..types.len().checked_sub(body.len())?)?;
-        let mut values = Vec::new();
-        while !types.is_empty() {
-            let serial_type = usize::try_from(take_varint(&mut types)?).ok()?;
-            let length = match serial_type {
-                0..=9 => [0, 1, 2, 3, 4, 6, 8, 8, 0, 0][serial_type],
-                _ => serial_type.checked_sub(12)? / 2,
-            };
-            let bytes = body.split_off(..length)?;
-            values.push(match serial_type {
-                0 => Value::Null,
-                1..=6 => {
-                    let sign = i64::from(bytes[0].cast_signed() >> 7);
-                    Value::Integer(bytes.iter().fold(sign, |sum, &byte| sum << 8 | i64::from(byte)))
-                }
-                7 => Value::Real(f64::from_be_bytes(*bytes.first_chunk()?)),
-                8 | 9 => Value::from(serial_type == 9),
-                _ if serial_type % 2 == 0 => Value::from(bytes),
-                _ => self.decode_text(bytes)?,
-            });
-        }
-        Some(values)
+        let fields = iterate_fields(&payload, |text| self.decode_text(text));
+        fields.and_then(Iterator::collect).ok_or_else(|| error!(Corrupt, "a record is malformed"))
     }
 
     fn decode_text(&self, bytes: &[u8]) -> Option<Value> {

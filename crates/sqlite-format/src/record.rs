@@ -17,18 +17,25 @@ pub(crate) fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
     None
 }
 
-/// Returns the leading fields of `record`, up to the first that is cut off or malformed. Text is
-/// read as UTF-8.
+/// Returns the leading fields of `record`, up to the first that is cut off or malformed.
 pub fn decode_record(record: &[u8], decode_text: impl Fn(&[u8]) -> Option<String>) -> Vec<Value> {
-    let split_header = || {
-        let (header_size, rest) = split_varint(record)?;
-        let header_size = usize::try_from(header_size).ok()?;
-        rest.split_at_checked(header_size.checked_sub(record.len() - rest.len())?)
-    };
-    let (mut header, mut body) = split_header().unwrap_or_default();
-    let decode_field = || {
+    let fields = iterate_fields(record, |text| decode_text(text).map(Value::Text));
+    fields.into_iter().flatten().map_while(|field| field).collect()
+}
+
+/// Returns `None` for a malformed header. The first field that is `None` is cut off or malformed,
+/// and the caller must stop there.
+pub(crate) fn iterate_fields(
+    record: &[u8],
+    decode_text: impl Fn(&[u8]) -> Option<Value>,
+) -> Option<impl Iterator<Item = Option<Value>>> {
+    let (header_size, rest) = split_varint(record)?;
+    let remaining_size =
+        usize::try_from(header_size).ok()?.checked_sub(record.len() - rest.len())?;
+    let (mut header, mut body) = rest.split_at_checked(remaining_size)?;
+    let mut decode_field = move |header: &mut &[u8]| {
         let (serial_type, bytes);
-        (serial_type, header) = split_varint(header)?;
+        (serial_type, *header) = split_varint(header)?;
         let size = match serial_type {
             0 | 8 | 9 => 0,
             1..=4 => serial_type,
@@ -47,8 +54,8 @@ pub fn decode_record(record: &[u8], decode_text: impl Fn(&[u8]) -> Option<String
             7 => Value::Real(f64::from_bits(read_integer() as u64)),
             8 | 9 => Value::Integer(serial_type as i64 - 8),
             _ if serial_type % 2 == 0 => Value::Blob(bytes.to_vec()),
-            _ => Value::Text(decode_text(bytes)?),
+            _ => decode_text(bytes)?,
         })
     };
-    std::iter::from_fn(decode_field).collect()
+    Some(std::iter::from_fn(move || (!header.is_empty()).then(|| decode_field(&mut header))))
 }
