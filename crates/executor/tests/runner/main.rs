@@ -22,4 +22,5 @@ mod sequential;
 mod settings;
 mod statement_cache;
 mod support;
+mod tenants;
 mod write_set;
