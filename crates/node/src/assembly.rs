@@ -20,7 +20,8 @@ use crate::{
     memory::MemoryBudget,
     node::Node,
     operations::cluster::{Location, run_storage_monitor},
-    sandbox::{WORKER_MEMORY_BYTES, WorkerPool, maintain_inline_workers},
+    sandbox::{InlinePool, WORKER_MEMORY_BYTES, WorkerPool},
+    sequencer::Sequencers,
     telemetry::update_gauges,
     topology::{LocalShards, Topology},
 };
@@ -83,6 +84,7 @@ impl Node {
         let decoded_bytes = budget_bytes
             - worker_count * WORKER_MEMORY_BYTES
             - budget_bytes / ENCODED_REQUEST_DIVISOR;
+        let inline_pool = Arc::new(InlinePool::default());
         Ok(Self {
             id,
             name,
@@ -102,7 +104,8 @@ impl Node {
             workers: WorkerPool::new(worker_count),
             penalties: Default::default(),
             math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
-            sequencers: Default::default(),
+            sequencers: Sequencers::new(inline_pool.clone()),
+            inline_pool,
             layer_store,
             request_tracker: Arc::default(),
         })
@@ -137,7 +140,7 @@ impl Node {
             interval.tick().await;
             self.sequencers.run_maintenance();
             self.workers.run_maintenance();
-            maintain_inline_workers();
+            self.inline_pool.run_maintenance();
             self.token_verifier.reload_keys();
             self.topology.placement.set_saturated(self.admission.is_saturated());
             update_gauges(self);

@@ -11,7 +11,7 @@ use crate::{
     assembly::Forwarder,
     clock::Clock,
     memory::MemoryBudget,
-    sandbox::{Penalties, WorkerPool},
+    sandbox::{InlinePool, Penalties, WorkerPool},
     sequencer::Sequencers,
     topology::Topology,
 };
@@ -26,6 +26,7 @@ pub struct Node {
     pub(crate) token_verifier: TokenVerifier,
     pub(crate) admission: Admission,
     pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) inline_pool: Arc<InlinePool>,
     pub(crate) workers: Arc<WorkerPool>,
     pub(crate) penalties: Penalties,
     pub(crate) sequencers: Sequencers,

@@ -1,14 +1,14 @@
 //! Runs a script in an inline worker, while the calling thread waits and serves its page reads.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{CompressedPage, Error, PageIndex, error, script::Script};
 use lazypage_executor::{ContentVersion, RunOptions, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
-    PageList, ScriptResult,
-    inline_pool::{ConnectionId, InlineWorker},
+    InlinePool, PageList, ScriptResult,
+    inline_worker::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
     protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
     source::{Pages, SharedPages},
@@ -60,6 +60,7 @@ impl From<Interruption> for Error {
 
 /// The pages of one volume, and a worker's connection on them while scripts follow each other.
 pub struct InlineRunner {
+    pool: Arc<InlinePool>,
     pub(super) pages: SharedPages,
     connection: Option<ConnectionId>,
     /// The version that the changes of the last run have become.
@@ -83,8 +84,9 @@ fn tighten_limits(limits: Sandbox) -> Sandbox {
 }
 
 impl InlineRunner {
-    pub fn new(view: lazypage_shard::SnapshotView) -> Self {
+    pub fn new(pool: Arc<InlinePool>, view: lazypage_shard::SnapshotView) -> Self {
         Self {
+            pool,
             pages: SharedPages(Mutex::new(Pages::new(view))),
             connection: None,
             confirmed_version: None,
@@ -137,7 +139,9 @@ impl InlineRunner {
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
         let job = create_job(&self.pages, script, &options, FATAL_CPU_TIME);
-        let mut worker = InlineWorker::acquire(job.volume_id, previous.as_ref())
+        let mut worker = self
+            .pool
+            .acquire_worker(job.volume_id, previous.as_ref())
             .map_err(Interruption::NoWorker)?;
         let previous_id = previous.map(|id| *id);
         let kept_ids = worker.list_kept_connections();
@@ -214,7 +218,7 @@ impl InlineRunner {
             read_ahead.record_batch(index, batch.len());
             message = NodeMessage::Pages(batch);
         };
-        worker.release();
+        self.pool.release_worker(worker);
         let result = result.ok_or(Interruption::LimitReached)?;
         if matches!(interruption, Some(Interruption::PageMiss(_))) {
             sent_pages.retain(|(index, _)| all_indexes.contains(index));

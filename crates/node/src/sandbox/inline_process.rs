@@ -16,7 +16,7 @@ use super::{
     ScriptResult,
     heap_limit::{get_heap_growth, limit_heap},
     inline::MAX_CPU_TIME,
-    inline_pool::IDLE_CONNECTION_COUNT,
+    inline_worker::IDLE_CONNECTION_COUNT,
     protocol::{InlineJob, NodeMessage, WorkerEvent},
     remote_source::{Channel, RemoteSource},
     worker_process::{convert_execution, replace_cpu_timer, run_on_connection},

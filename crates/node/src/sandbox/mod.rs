@@ -10,6 +10,7 @@ mod heap_limit;
 mod inline;
 mod inline_pool;
 mod inline_process;
+mod inline_worker;
 mod job;
 mod penalties;
 mod protocol;
@@ -30,7 +31,7 @@ use lazypage_core::{
 pub use self::{
     heap_limit::LimitedAllocator,
     inline::{InlineRunner, Interruption},
-    inline_pool::maintain_inline_workers,
+    inline_pool::InlinePool,
     penalties::Penalties,
     protocol::Priority,
     session::SqlSession,

@@ -54,7 +54,7 @@ impl<'a> SqlSession<'a> {
         Self {
             context,
             info: view.get_info(),
-            runner: InlineRunner::new(view),
+            runner: InlineRunner::new(context.node.inline_pool.clone(), view),
             worker: None,
             predicted_indexes: Vec::new(),
             inline_time: Duration::ZERO,

@@ -23,7 +23,7 @@ use lazypage_executor::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
 };
-use lazypage_shard::{Pending, Shard, SnapshotView};
+use lazypage_shard::{Pending, Shard};
 use lazypage_transport::batch::{spawn_task, yield_if_overdue};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -88,14 +88,14 @@ impl Drop for ArrivalGuard<'_> {
 }
 
 impl Sequencer {
-    /// `view` is any applied snapshot of the volume.
-    fn start(shard: &Shard, term: u64, machine: Machine, view: SnapshotView) -> Arc<Self> {
+    /// `runner` may have any applied snapshot of the volume.
+    fn start(shard: &Shard, term: u64, machine: Machine, runner: InlineRunner) -> Arc<Self> {
         Arc::new(Self {
             shard: shard.clone(),
             term,
             started_at: Instant::now(),
             machine: Mutex::new(machine),
-            runner: Mutex::new(InlineRunner::new(view)),
+            runner: Mutex::new(runner),
             is_hot: AtomicBool::new(false),
             proposals: Mutex::new(None),
             timer: Mutex::new(None),

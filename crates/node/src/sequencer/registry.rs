@@ -12,6 +12,7 @@ use lazypage_shard::{Shard, VolumeHead};
 use parking_lot::Mutex;
 
 use super::{Machine, Sequencer};
+use crate::sandbox::{InlinePool, InlineRunner};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// From this rate on, a volume keeps its SQLite connection. So the node's rate bounds their number.
@@ -29,14 +30,22 @@ struct Entry {
     writes_per_s: u64,
 }
 
-/// The sequencers of a node, and when one of their scripts last postponed leader balancing.
-#[derive(Default)]
-pub struct Sequencers(Mutex<HashMap<VolumeId, Entry>>, Mutex<Option<Instant>>);
+/// The sequencers of a node.
+pub struct Sequencers {
+    inline_pool: Arc<InlinePool>,
+    entries: Mutex<HashMap<VolumeId, Entry>>,
+    /// When one of their scripts last postponed leader balancing.
+    postponed_at: Mutex<Option<Instant>>,
+}
 
 impl Sequencers {
+    pub fn new(inline_pool: Arc<InlinePool>) -> Self {
+        Self { inline_pool, entries: Mutex::default(), postponed_at: Mutex::default() }
+    }
+
     /// Returns the volume's sequencer for the current term, starting one if necessary.
     pub fn get_sequencer(&self, shard: &Shard, volume_id: VolumeId) -> Result<Arc<Sequencer>> {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         let status = shard.get_status();
         if !status.is_serving {
             bail!(Unavailable, "this node no longer leads the shard of volume {volume_id}");
@@ -53,7 +62,8 @@ impl Sequencers {
             shard.get_key_catalog(volume_id)?;
         let keys = PendingKeys::new(catalog, rowid_history);
         let machine = Machine::new(Head { snapshot, outcome_count }, keys);
-        let sequencer = Sequencer::start(shard, status.term, machine, shard.open_head(volume_id)?);
+        let runner = InlineRunner::new(self.inline_pool.clone(), shard.open_head(volume_id)?);
+        let sequencer = Sequencer::start(shard, status.term, machine, runner);
         let entry = Entry {
             sequencer: sequencer.clone(),
             used_at,
@@ -66,7 +76,7 @@ impl Sequencers {
 
     /// Keeps the leadership of `shard` for a long script, which a transfer would make run again.
     pub fn postpone_balancing(&self, shard: &Shard) {
-        let mut postponed_at = self.1.lock();
+        let mut postponed_at = self.postponed_at.lock();
         if postponed_at.is_none_or(|time| time.elapsed() >= BALANCING_DELAY_INTERVAL) {
             *postponed_at = Some(Instant::now());
             shard.postpone_balancing(BALANCING_DELAY);
@@ -77,23 +87,25 @@ impl Sequencers {
     /// it once a second.
     pub fn run_maintenance(&self) {
         let now = Instant::now();
-        self.0.lock().retain(|_, Entry { sequencer, used_at, sampled_count, writes_per_s }| {
-            sequencer.check_term();
-            let count = sequencer.get_head().outcome_count;
-            let rate = count - std::mem::replace(sampled_count, count);
-            let previous_rate = std::mem::replace(writes_per_s, rate);
-            if previous_rate.max(*writes_per_s) >= HOT_WRITES_PER_S {
-                sequencer.set_hot(*writes_per_s >= HOT_WRITES_PER_S);
-            }
-            now < *used_at + IDLE_TIMEOUT
-                || Arc::strong_count(sequencer) > 1
-                || !sequencer.update_machine(Machine::is_quiescent)
-        });
+        self.entries.lock().retain(
+            |_, Entry { sequencer, used_at, sampled_count, writes_per_s }| {
+                sequencer.check_term();
+                let count = sequencer.get_head().outcome_count;
+                let rate = count - std::mem::replace(sampled_count, count);
+                let previous_rate = std::mem::replace(writes_per_s, rate);
+                if previous_rate.max(*writes_per_s) >= HOT_WRITES_PER_S {
+                    sequencer.set_hot(*writes_per_s >= HOT_WRITES_PER_S);
+                }
+                now < *used_at + IDLE_TIMEOUT
+                    || Arc::strong_count(sequencer) > 1
+                    || !sequencer.update_machine(Machine::is_quiescent)
+            },
+        );
     }
 
     /// Returns the volumes that were written in the last second, busiest first.
     pub fn list_write_rates(&self) -> Vec<(VolumeId, u64)> {
-        let mut rates: Vec<_> = (self.0.lock().iter())
+        let mut rates: Vec<_> = (self.entries.lock().iter())
             .map(|(volume_id, entry)| (*volume_id, entry.writes_per_s))
             .filter(|(_, rate)| *rate > 0)
             .collect();
@@ -103,6 +115,6 @@ impl Sequencers {
 
     /// Returns the number of sequencers.
     pub fn count_sequencers(&self) -> usize {
-        self.0.lock().len()
+        self.entries.lock().len()
     }
 }

@@ -1,0 +1,146 @@
+//! A node's handle of one inline worker process.
+
+use std::{
+    collections::VecDeque,
+    io::{BufReader, Write},
+    os::unix::{net::UnixStream, process::ExitStatusExt},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use lazypage_core::{Result, VolumeId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::process::Child;
+
+use super::{
+    protocol::{
+        NodeMessage, SOCKET_BUFFER_BYTES, WorkerMessage, decode_message, encode_message, read_body,
+    },
+    worker::{describe_start_failure, is_simulated, start_process},
+    worker_process::INLINE_ARGUMENT,
+};
+
+/// The CPU limit does not end a worker that is stopped, or gets no processor.
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(2);
+/// A worker keeps this many connections with their page caches.
+const MAX_KEPT_CONNECTION_COUNT: usize = 16;
+/// A worker keeps this many further connections, with only their schemas and statements.
+pub const IDLE_CONNECTION_COUNT: usize = 64;
+const MAX_REPLY_BYTES: usize = 8 << 20;
+
+/// Names a worker's connection as one run has left it. The worker may keep it until this is dropped.
+pub type ConnectionId = Arc<u64>;
+
+/// Dropping it kills the process.
+pub struct InlineWorker {
+    process: Child,
+    socket: BufReader<UnixStream>,
+    /// Newest first.
+    kept_connections: VecDeque<Weak<u64>>,
+    /// The volumes for which it probably has a connection, newest first.
+    recent_volumes: VecDeque<VolumeId>,
+}
+
+impl InlineWorker {
+    pub fn start() -> Result<Self> {
+        let start = || {
+            let (process, socket) = start_process(&[INLINE_ARGUMENT])?;
+            let timeout = (!is_simulated()).then_some(SOCKET_TIMEOUT);
+            socket.set_read_timeout(timeout)?;
+            socket.set_write_timeout(timeout)?;
+            let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+            let (kept_connections, recent_volumes) = Default::default();
+            Ok(Self { process, socket, kept_connections, recent_volumes })
+        };
+        metrics::counter!("lazypage_inline_workers_started_total").increment(1);
+        start().map_err(describe_start_failure)
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.process.try_wait(), Ok(None))
+    }
+
+    pub fn has_connection(&self, id: &ConnectionId) -> bool {
+        self.kept_connections.iter().any(|kept_id| kept_id.as_ptr() == Arc::as_ptr(id))
+    }
+
+    /// Returns whether it probably has an idle connection for the volume.
+    pub fn knows_volume(&self, volume_id: VolumeId) -> bool {
+        self.recent_volumes.contains(&volume_id)
+    }
+
+    /// Records that its next job is for the volume.
+    pub fn record_volume(&mut self, volume_id: VolumeId) {
+        self.recent_volumes.retain(|other| *other != volume_id);
+        self.recent_volumes.push_front(volume_id);
+        self.recent_volumes.truncate(IDLE_CONNECTION_COUNT);
+    }
+
+    /// Returns the connections that the worker is to keep beside that of its next job.
+    pub fn list_kept_connections(&mut self) -> Vec<u64> {
+        self.kept_connections.retain(|id| id.strong_count() > 0);
+        self.kept_connections.truncate(MAX_KEPT_CONNECTION_COUNT - 1);
+        self.kept_connections.iter().filter_map(|id| Some(*id.upgrade()?)).collect()
+    }
+
+    /// Returns the id for the connection of the next job.
+    pub fn create_connection_id(&mut self) -> ConnectionId {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let id = Arc::new(NEXT_ID.fetch_add(1, Relaxed));
+        self.kept_connections.push_front(Arc::downgrade(&id));
+        id
+    }
+
+    /// Sends `message`, and blocks until the reply. After `None`, the worker must be dropped.
+    pub fn exchange_message(&mut self, message: &NodeMessage<'_>) -> Option<WorkerMessage> {
+        self.socket.get_mut().write_all(&encode_message(message).ok()?).ok()?;
+        decode_message(&read_body(&mut self.socket, MAX_REPLY_BYTES).ok()?).ok()
+    }
+
+    /// After a failed exchange, returns whether a signal that no script can cause has ended the process.
+    pub fn was_killed(&mut self) -> bool {
+        // A hang-up is reported without being requested.
+        let mut sockets = [PollFd::new(self.socket.get_ref(), PollFlags::empty())];
+        if poll(&mut sockets, Some(&Timespec::default())) != Ok(1) {
+            return false;
+        }
+        // The kernel closes the socket just before it reports the exit.
+        for _ in 0..SOCKET_TIMEOUT.as_millis() {
+            match self.process.try_wait() {
+                Ok(Some(status)) => {
+                    return matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+                }
+                Ok(None) => std::thread::sleep(Duration::from_millis(1)),
+                Err(_) => break,
+            }
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn kill_is_distinguished_from_the_signals_of_a_script() {
+        for (signal, expected) in [("KILL", true), ("PROF", false)] {
+            let (socket, worker_socket) = UnixStream::pair().unwrap();
+            let process = tokio::process::Command::new("sh")
+                .args(["-c", &format!("kill -{signal} $$")])
+                .stdin(OwnedFd::from(worker_socket))
+                .spawn()
+                .unwrap();
+            let (kept_connections, recent_volumes) = Default::default();
+            let socket = BufReader::new(socket);
+            let mut worker = InlineWorker { process, socket, kept_connections, recent_volumes };
+            assert!(worker.exchange_message(&NodeMessage::ReadMorePages).is_none());
+            assert_eq!(worker.was_killed(), expected, "{signal}");
+        }
+    }
+}
