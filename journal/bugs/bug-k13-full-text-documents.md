@@ -1,6 +1,51 @@
 # K13: full-text tables without content lose updates
 
-Status: fixed by key lists: [row-identity.md](../decisions/row-identity.md). The rest of this file describes release 0.3.0
+Status: fixed by key lists ([row-identity.md](../decisions/row-identity.md)). "Commits without a list" proves that the rest is no wrong answer
+
+## Restores and renames
+
+Key lists left two cases in which the servers knew of another row, and still let values decide.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A restore to a snapshot before the view brought back the row that the view's row had replaced | Only the commits after that restore counted | The commits count from the restore's target. The catalog keeps the undone periods, since one restore can undo another |
+| Another table took over the name | It counted as a rebuild | A row of that table is replaced, unless a commit after the view has copied it |
+
+The model test now requires `Replaced` for every other row, and not only "not `Kept`". Such a row is dated to the restore or the rename.
+With the LSN of its insert, the write of `mine` would cross that commit again and conflict forever.
+A rename by the device's own write is part of its view, so values decide after it.
+
+A copy was an insert and a rewrite with the same LSN. A later REPLACE hid that, and an expired list matched both, so copies now have their own index entries.
+The first version also counted a rebuild that a restore had undone. `generated_row_identity` found both false conflicts, in 2 of 80 histories.
+The model then showed that a restore leaves table ids with the wrong tables, so an id that returns to its name across a restore proves nothing.
+
+**Cost.** The index has only the last insert of each rowid. So a restore to any snapshot but the view does not undo a replacement.
+A rebuild in several commits causes a conflict if its copy precedes the view, or is not proven. `mine` applies those writes.
+
+**Tests.** `rowids/k13_equal_row_after_restore_or_swap`, `another_row_is_replaced_unless_a_commit_is_unlisted`.
+
+## Commits without a list
+
+Raw pages, an imported file, and a schema change through the extension give the servers only bytes. The whole row is compared after them.
+
+*Claim.* If that comparison passes, the commit is no wrong answer.
+
+1. The row at the head has the table name, the rowid and every value that the device saw. The write's other expectations hold too.
+2. So a device that had synced just before the commit would have shown the same row. Its run of the same SQL would have returned the same rows and made
+   the same changes. The history equals that serial one. No value is overwritten that the device did not show (P8), and the commit is its local run (P9).
+3. "Another row" is therefore a fact only about how the bytes were made, and they do not contain it. A writer that leaves the row alone and one that
+   deletes it and inserts an equal one can send identical pages. With two commits, so can a writer that takes the row out and puts it back, as in an undo
+   or a rebuild, and one that inserts a new row. No server can tell those apart.
+
+A writer of pages thus states each row under its rowid, as REPLACE does, and an equal row is the same row by definition. A writer that means another row says so
+with `set_keys`, as the extension does for its row changes.
+
+The extension could know more of a schema change than its pages show, but lists nothing. Steps 1 and 2 alone cover that, also for a swap of names.
+
+The alternative was to refuse both histories. That refuses every queued UPDATE of every device after one `ALTER TABLE` through the extension.
+The two checks named "raw pages" in the case above assert this limit.
+
+## Release 0.3.0
 
 Found by the developers, and reproduced by a model tester of the known issues. A document was overwritten under a
 trigger or after `optimize`, an external-content index kept stale words, and DROP ignored new documents.

@@ -1,6 +1,6 @@
 # K325: a write from before the first sync is applied twice after a restore
 
-Status: fixed. "Limits" has what no input can show
+Status: fixed. "Limits" proves that the two remaining cases are outside the fault model
 
 **Found by** a model tester of the core.
 
@@ -33,11 +33,35 @@ export of an unchanged import is documented to be identical.
 
 On a restored volume, a new replica's write from before its first sync now needs a force if its first upload failed.
 
-**Limits.** In each, the new cluster gets the same file, replica and clocks as in a history in which the write was never sent.
+A write whose time is later than both current clocks is `unknown` there too: the device's clock was set back, so that time proves nothing.
 
-- The file has no marker, and the import has no `--restore`. That is so if a release up to 0.3.0 committed the write, or if the file was
-  rebuilt from a dump or changed 65,536 times.
-- The replica is a disk image from before the first upload, *and* its clock was ahead past the restore.
+## Limits
+
+An import makes a new volume, with a new id and no outcome records. P2 holds within each volume without any clock. A write from after
+its replica's first sync names its volume's id, and is never sent to another. A write from before it names only a volume name, and the manual
+promises that it commits on a volume that is created later. Both limits concern such a write, and an operator who replaces its volume by an import.
+
+**1. The import declares a new database.** The cluster has never had the name, the file has no marker, and `--restore` is absent.
+A file has no marker if a release up to 0.3.0 committed the write, or if it was rebuilt from a dump or changed 65,536 times.
+
+*Proof.* Take history A, in which the file contains the write. In history B, the write's first request was lost, and the file is a template with the same bytes.
+Any unmarked file can be such a template. The new cluster gets the same file, flags, replica and clocks in both. B requires a commit, and A forbids it.
+So no system is right in both without one more input, and `--restore` is that input. Omitting it is a false declaration, like those of P1.
+
+**2. A wrong clock and a disk image.** The device's clock dated the write after the import that was still to come, and was then corrected. The replica
+is rolled back in place to an image from before its first upload. It syncs after the write's time has passed.
+
+*Proof.* In history A, that write has committed before the export. In history B, the clock is right, and the write is queued after the import, at the same stated time.
+Another device's write has marked B's file. The image has no mark of an upload and has the original's identity, so the replicas have equal bytes too.
+Only the write's time orders it against the import, and in A that time is false. P2 already assumes a clock for these writes, and this history breaks that assumption.
+With a right clock, or any copy that the replica can detect, or an image from after the first upload, the write is `unknown`.
+
+| Rejected fix of the second limit | Reason |
+| --- | --- |
+| On a restored volume, a write is `unknown` if its replica was reopened | It refuses B, which is every new device that restarts before its first sync, for the life of that volume |
+| The export carries the latest time of an undated commit | The header has no field that SQLite keeps and that is large enough. A dump would lose it, and `--restore` could not supply it |
+| Date the write by the boot clock | It does not survive a reboot, and a browser has none |
 
 **Tests.** `outbox/undated_write_repeats_after_import`, `import_export/k325_import_into_another_cluster`,
+`import_export/k325_declared_restore_and_wrong_clock`, which asserts both limits, and
 `an_import_to_a_name_that_was_purged_before_a_rebuild_is_a_restore`.

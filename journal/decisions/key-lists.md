@@ -24,6 +24,7 @@ need a lookup, and would have to name its device's own inserts.
 
 A row of the view can be replaced only after it is removed. So the rule needs both a removal and an insert. The volume's *catalog* has the last
 removal of each table, and a table without a later one needs no lookup. A restore or a commit of raw pages counts as a removal of every row.
+The file of K13 has the later rules for restores and renames.
 
 The index keeps only the last commit for each rowid and event. A view that lacks an earlier commit also lacks the last one. A lookup therefore costs
 at most one block of each layer for each event, however often the row has changed. The price is one false conflict: a restore to a snapshot *after* the view does

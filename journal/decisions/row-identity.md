@@ -75,7 +75,20 @@ Each case fails on 0.3.0.
 | `mine` did not restore an ignored row (K310) | It does if no queued write edits that table (K348), and the rowids are final (K349) | `conflicts/conflict_omits_ignored_insert` |
 | A supplied total left a trigger's copy | Refused if a trigger names the column outside its own assignment | `extension/supplied_total_leaves_its_copy` |
 | CREATE TABLE IF NOT EXISTS ignored its foreign keys | Each parent that existed on the device is compared | `rowids/conditional_table_references_renamed_parent` |
-| `void_rows` kept 1,024 names | It keeps 65,536. A bound remains, since a name never expires | `rowids/void_rowid_of_long_outbox_is_forgotten` |
+| `void_rows` kept 1,024 names | It lists 65,536, and keeps a superset of the others | `rowids/void_rowid_of_long_outbox_is_forgotten` |
+
+## Void rows beyond the limit
+
+A void row's name never expires, so the list needs a bound. Dropping the oldest names let a write that used one commit.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse new writes at the limit | The replica would never write again, since only a use removes a name |
+| Refuse the next write once, and forget all | The application learns nothing about the key that it uses later |
+| A Bloom filter | A reported name cannot be removed, so its write would be refused forever |
+| **Ranges of values, whose smallest gaps are filled** | Chosen (`void_values.rs`). It can only add names, and each refuses one write |
+
+The test is `rowids/void_rowid_beyond_the_listed_names`.
 
 ## Tests
 

@@ -101,11 +101,18 @@ fn list_fates(operations: Vec<(usize, Operation)>) -> Vec<(RowFate, Lsn, Lsn)> {
         history.apply_commit(lsn, apply_operation(&mut snapshots, NAMES[name_index], operation));
     }
     let (head, mut results) = (&snapshots[snapshots.len() - 1], Vec::new());
-    for (view_lsn, view) in (0..).zip(&snapshots) {
-        let fates = history.find_fates(view_lsn);
+    let all_fates = Vec::from_iter((0..snapshots.len() as Lsn).map(|lsn| history.find_fates(lsn)));
+    for (view_lsn, (view, fates)) in (0..).zip(snapshots.iter().zip(&all_fates)) {
         for (name, rows) in view {
             results.extend(rows.iter().filter_map(|(rowid, number)| {
-                Some((fates.get_fate(name, *rowid), *number, *head.get(name)?.get(rowid)?))
+                let (fate, new_number) =
+                    (fates.get_fate(name, *rowid), *head.get(name)?.get(rowid)?);
+                if let RowFate::Replaced(lsn) = fate {
+                    // A resolution accepts the row as of `lsn`, and its write must then commit.
+                    let accepted_fate = all_fates[lsn as usize].get_fate(name, *rowid);
+                    assert!(lsn > view_lsn && !matches!(accepted_fate, RowFate::Replaced(_)));
+                }
+                Some((fate, *number, new_number))
             }));
         }
     }
@@ -127,6 +134,14 @@ proptest! {
     fn another_row_is_never_kept(operations in generate_operations(true)) {
         for (fate, old_number, new_number) in list_fates(operations) {
             prop_assert!(old_number == new_number || fate != RowFate::Kept);
+        }
+    }
+
+    #[test]
+    fn another_row_is_replaced_unless_a_commit_is_unlisted(mut operations in generate_operations(true)) {
+        operations.retain(|(_, operation)| !matches!(operation, Operation::DeleteUnlisted(_)));
+        for (fate, old_number, new_number) in list_fates(operations) {
+            prop_assert!(old_number == new_number || matches!(fate, RowFate::Replaced(_)), "{fate:?} {old_number} {new_number}");
         }
     }
 
@@ -184,8 +199,21 @@ fn fates_follow_renames_rebuilds_and_restores() {
         (vec![change("job", "r")], Rewritten),
         (vec![create_list("note", TableChange::Rewritten, "di")], Kept),
         (vec![rename("job", "old"), rename("old", "job")], Kept),
-        (vec![rename("job", "old"), change("old", "di"), rename("old", "job")], Replaced(3)),
-        (vec![create("new"), change("new", "i"), drop("job"), rename("new", "job")], Rewritten),
+        (vec![rename("job", "old"), change("old", "di"), rename("old", "job")], Replaced(4)),
+        (vec![create("new"), change("new", "ir"), drop("job"), rename("new", "job")], Rewritten),
+        (vec![create("new"), change("new", "i"), drop("job"), rename("new", "job")], Replaced(5)),
+        (vec![rename("job", "old"), rename("note", "job")], Replaced(3)),
+        (
+            vec![change("note", "ir"), change("note", "r"), drop("job"), rename("note", "job")],
+            Rewritten,
+        ),
+        (
+            vec![change("note", "i"), change("note", "r"), drop("job"), rename("note", "job")],
+            Replaced(5),
+        ),
+        (vec![change("note", ""), drop("job"), rename("note", "job"), restore(2)], Rewritten),
+        (vec![rename("job", "old"), rename("note", "job"), restore(1)], Rewritten),
+        (vec![rename("job", "old"), rename("note", "job"), drop("job"), restore(3)], Replaced(5)),
         (vec![rename("job", "old"), create("job"), change("job", "ir")], Rewritten),
         (vec![change("job", "di"), drop("job"), create("job"), change("job", "ir")], Replaced(5)),
         (vec![drop("job"), create_list("job", Created, "i")], Replaced(3)),
@@ -193,7 +221,7 @@ fn fates_follow_renames_rebuilds_and_restores() {
         (vec![KeyList::default(), change("job", "i")], Replaced(3)),
         (vec![change("job", "d"), KeyList::default()], Replaced(3)),
         (vec![change("job", "di"), restore(1)], Rewritten),
-        (vec![change("job", "di"), change("job", "d"), restore(2)], Replaced(2)),
+        (vec![change("job", "di"), change("job", "d"), restore(2)], Replaced(4)),
         (vec![restore(0), create_list("job", Created, "i")], Replaced(3)),
     ];
     for (index, (lists, expected)) in cases.into_iter().enumerate() {
@@ -212,7 +240,19 @@ fn name_that_a_restore_brings_back_does_not_share_its_table_id() {
     ];
     let mut history = KeyHistory::default();
     (1..).zip(lists).for_each(|(lsn, list)| history.apply_commit(lsn, list));
-    assert_eq!(history.find_fates(2).get_fate("job", 1), RowFate::Rewritten);
+    assert_eq!(history.find_fates(2).get_fate("job", 1), RowFate::Replaced(3));
+}
+
+#[test]
+fn oldest_of_many_restores_still_counts() {
+    let restore =
+        |to_lsn| KeyList { coverage: KeyCoverage::Restore { to_lsn }, tables: Vec::new() };
+    let mut history = KeyHistory::default();
+    history.apply_commit(1, create_list("job", TableChange::Created, "i"));
+    history.apply_commit(2, create_list("job", TableChange::None, "di"));
+    history.apply_commit(3, restore(1));
+    (4..=200).for_each(|lsn| history.apply_commit(lsn, restore(lsn - 1)));
+    assert_eq!(history.find_fates(2).get_fate("job", 1), RowFate::Replaced(200));
 }
 
 #[test]

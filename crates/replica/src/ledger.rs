@@ -33,11 +33,12 @@ use crate::{
     script_file::StoredScript,
     store::DeviceStore,
     version1,
+    void_values::VoidValues,
 };
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
-/// Beyond this many names, the oldest are forgotten. Each new write is compared with all of them.
+/// Beyond this many names, the oldest move to [`Content::void_values`]. Each new write is compared with all of them.
 const MAX_VOID_ROW_COUNT: usize = 65_536;
 /// A shorter journal is not worth a checkpoint.
 const MIN_SHRUNK_JOURNAL_BYTES: u64 = 256 << 10;
@@ -64,6 +65,8 @@ pub(crate) struct Content {
     pub recent_outcomes: RecentOutcomes,
     /// The rows that a write has shown and not committed, until the application is told. Oldest first.
     pub void_rows: Vec<(TransactionId, ShownRow)>,
+    /// The names that exceeded [`MAX_VOID_ROW_COUNT`].
+    pub void_values: VoidValues,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,6 +104,7 @@ pub(crate) enum Change {
     SnapshotSeen(SnapshotId),
     RowsVoided(TransactionId, Vec<ShownRow>),
     VoidRowsReported(Vec<(TransactionId, ShownRow)>),
+    VoidValuesReported(Vec<ShownRow>),
 }
 
 impl Content {
@@ -115,7 +119,7 @@ impl Content {
                 self.other_leases.clear();
                 (self.latest_seen_snapshot, self.first_lsn) = (None, None);
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
-                (self.recent_outcomes, self.void_rows) = Default::default();
+                (self.recent_outcomes, self.void_rows, self.void_values) = Default::default();
                 for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
                     match entry.detach_from_volume() {
                         true => self.entries.insert_entry(entry),
@@ -181,9 +185,11 @@ impl Content {
             }
             Change::RowsVoided(id, rows) => {
                 self.void_rows.extend(rows.into_iter().map(|row| (id, row)));
-                self.void_rows.drain(..self.void_rows.len().saturating_sub(MAX_VOID_ROW_COUNT));
+                let excess_count = self.void_rows.len().saturating_sub(MAX_VOID_ROW_COUNT);
+                self.void_values.add_rows(self.void_rows.drain(..excess_count).map(|(_, row)| row));
             }
             Change::VoidRowsReported(rows) => self.void_rows.retain(|row| !rows.contains(row)),
+            Change::VoidValuesReported(rows) => self.void_values.remove_rows(&rows),
             Change::EntryRemoved(id) => self.entries.remove_entry(id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
             Change::Pinned(name, None) => drop(self.pins.remove(&name)),
@@ -306,7 +312,7 @@ impl Ledger {
             return;
         }
         let others = (&self.pins, &self.token_successors, &self.recent_outcomes, &self.void_rows);
-        let other_bytes = lazypage_core::count_message_bytes(&others);
+        let other_bytes = lazypage_core::count_message_bytes(&(others, &self.void_values));
         if length / 4 > self.entries.get_index().memory_bytes + other_bytes as u64 {
             // After a failure, the next change writes a checkpoint.
             let _ = self.journal.write_checkpoint(&self.content);

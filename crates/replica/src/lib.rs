@@ -42,6 +42,7 @@ mod upload;
 mod version1;
 mod version2;
 mod version3;
+mod void_values;
 mod working_set;
 
 pub use backoff::Backoff;

@@ -88,6 +88,8 @@ impl ReplicaState {
                 .filter(|entry| entry.is_live() && !has_final_keys(entry) && may_overlap(entry));
             writers.extend(unkeyed.map(|entry| entry.sequence));
         }
+        // A schema change may have given the table its name.
+        writers.extend(index.schema_changes.range(..sequence).rev().take(MAX_UNKEYED_ENTRY_COUNT));
         writers.into_iter().rev().map(|sequence| entries.get_entry(sequence).get_id())
     }
 

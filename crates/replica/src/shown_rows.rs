@@ -27,9 +27,9 @@ use crate::{
 
 /// The literals and parameters of a write.
 pub(crate) struct NamedValues {
-    integers: BTreeSet<i64>,
-    keys: Vec<u64>,
-    fragments: Vec<u32>,
+    pub integers: BTreeSet<i64>,
+    pub keys: Vec<u64>,
+    pub fragments: Vec<u32>,
     has_rowid_token: bool,
 }
 
@@ -288,7 +288,8 @@ impl ReplicaState {
     /// Returns the rows that the new `entry` names, and that an applied write has shown and not inserted.
     /// They count as reported from now on: another row may have that key, and a later write may mean it.
     fn take_named_void_rows(&mut self, entry: &OutboxEntry) -> Option<(Vec<ShownRow>, Error)> {
-        let is_checked = entry.is_queued() && !self.ledger.void_rows.is_empty();
+        let is_checked = entry.is_queued()
+            && !(self.ledger.void_rows.is_empty() && self.ledger.void_values.is_empty());
         let values = NamedValues::new(entry.get_naming_script().filter(|_| is_checked)?);
         let is_named = |(id, row): &(TransactionId, ShownRow)| {
             *id != entry.get_id()
@@ -298,11 +299,21 @@ impl ReplicaState {
                     || entry.accesses.may_access_table(row.table))
         };
         let named = Vec::from_iter(self.ledger.void_rows.iter().copied().filter(is_named));
-        let (id, rows) = (named.first()?.0, named.iter().map(|(_, row)| *row).collect());
+        let mut rows = self.ledger.void_values.list_candidate_rows(&values);
+        rows.retain(|row| values.contains_name(row, entry));
+        let cause = match named.first() {
+            Some((id, _)) => format!("write {id} has shown"),
+            None if rows.is_empty() => return None,
+            None => "an earlier write may have shown".to_owned(),
+        };
+        if !rows.is_empty() {
+            self.ledger.append_change(Change::VoidValuesReported(rows.clone()));
+        }
+        rows.extend(named.iter().map(|(_, row)| *row));
         self.ledger.append_change(Change::VoidRowsReported(named));
         let error = error!(
             Blocked,
-            "this write contains a key that write {id} has shown for a row which it did not commit, and \
+            "this write contains a key that {cause} for a row which it did not commit, and \
              another row may have that key: read the row again, and submit a new write"
         );
         Some((rows, error))

@@ -2,7 +2,7 @@
 
 use lazypage_core::{
     Result, VolumeId,
-    script::{KeyCatalog, KeyEntry, KeyQuery, RowidHistory},
+    script::{KeyCatalog, KeyEntry, KeyEvent, KeyQuery, RowidHistory},
 };
 
 use crate::{Shard, VolumeHead};
@@ -20,7 +20,7 @@ impl Shard {
     }
 
     /// Returns the matches of `query`. The commits below the record floor have lost their lists, so
-    /// the last of them matches every rowid.
+    /// the last of them matches every rowid, but proves no copy.
     ///
     /// The future is ready at once unless a layer must be fetched.
     pub async fn find_key_entries(
@@ -31,7 +31,7 @@ impl Shard {
         self.read_volume(volume_id, |volume| {
             let mut entries = Vec::new();
             let expired_lsn = volume.retention.get_record_floor().saturating_sub(1);
-            if expired_lsn > query.since {
+            if expired_lsn > query.since && query.event != KeyEvent::Copied {
                 entries.extend(query.rowids.iter_ranges().map(|range| (range, expired_lsn)));
             }
             volume.tail.get_key_index()?.search_index(query, &mut entries);

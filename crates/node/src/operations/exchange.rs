@@ -53,7 +53,12 @@ pub(super) fn date_write(
         && let Some(restored_at_ms) = context.shard.get_restore_time_ms(volume_id)?
     {
         let clock_lead_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(now_ms));
-        if may_be_repeated || queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms {
+        // The device's clock was set back since then, so `queued_at_ms` proves nothing.
+        let is_future = queued_at_ms > now_ms.max(device_time_ms.unwrap_or(u64::MAX));
+        if may_be_repeated
+            || is_future
+            || queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms
+        {
             return Ok(WriteRef { created_lsn: Some(0), ..reference });
         }
     }

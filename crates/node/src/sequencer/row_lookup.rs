@@ -121,7 +121,7 @@ impl RowView {
         let Some(view_lsn) = self.lsn else {
             return Ok(rowids.iter_ranges().map(|range| (range, RowFate::Rewritten)).collect());
         };
-        let lineage = keys.trace_lineage(table, view_lsn);
+        let lineage = self.trace_lineage(keys, table, view_lsn).await?;
         let mut fates = lineage.find_fates(keys, rowids).await?;
         let mut changed = RowidSet::from_iter(fates.iter().map(|(range, _)| range.clone()));
         if changed.is_empty() {
@@ -143,7 +143,8 @@ impl RowView {
                 changed.remove_range(range.clone());
                 fates.remove(range);
             }
-            fates.extend(keys.trace_lineage(table, lsn).find_fates(keys, &rowids).await?);
+            let lineage = self.trace_lineage(keys, table, lsn).await?;
+            fates.extend(lineage.find_fates(keys, &rowids).await?);
         }
         let weaken_fate = |(range, fate)| match fate {
             RowFate::Replaced(lsn) if lsn <= self.uncertain_lsn => {
@@ -152,6 +153,25 @@ impl RowView {
             _ => (range, fate),
         };
         Ok(fates.into_iter().map(weaken_fate).collect())
+    }
+
+    /// Like [`KeyLookup::trace_lineage`], but the view includes the renames of its own writes.
+    async fn trace_lineage(
+        &self,
+        keys: &KeyLookup<'_>,
+        table: &str,
+        view_lsn: Lsn,
+    ) -> Result<TableLineage> {
+        let mut lineage = keys.trace_lineage(table, view_lsn);
+        for origin in &self.origins {
+            if let RowSource::Write(id) = origin.source
+                && lineage.has_foreign_table()
+                && let Some((lsn, _)) = keys.find_commit(id, view_lsn).await?
+            {
+                lineage.add_own_commit(lsn);
+            }
+        }
+        Ok(lineage)
     }
 
     /// Returns the LSN of `origin`, and those of `candidates` that the view has from there.

@@ -74,7 +74,8 @@ impl KeyModel {
         let later_lists = (1..).zip(&self.lists).skip(query.since as usize);
         let mut last_lsns = compute_last_lsns(later_lists.flat_map(|(lsn, list)| {
             let tables = list.tables.iter().filter(|table| table.id == query.table);
-            let ranges = tables.flat_map(|table| table.get_rowids(query.event).iter_ranges());
+            let ranges = tables
+                .flat_map(|table| Vec::from_iter(table.get_rowids(query.event).iter_ranges()));
             ranges.map(move |range| (range, lsn))
         }));
         last_lsns.retain(|rowid, _| query.rowids.contains(*rowid));

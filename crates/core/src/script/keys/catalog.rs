@@ -21,6 +21,8 @@ const MAX_BINDING_COUNT: usize = 64;
 const MAX_UNBOUND_NAME_COUNT: usize = 1024;
 /// Beyond this many names, all are forgotten, and all rows of an earlier view count as replaced.
 const MAX_NAME_COUNT: usize = 1 << 17;
+/// Beyond this many undone periods, the two oldest are merged, which can only add conflicts.
+const MAX_UNDONE_PERIOD_COUNT: usize = 64;
 
 fn hash_name(name: &str) -> Digest {
     Digest(xxhash_rust::xxh3::xxh3_128(name.to_ascii_lowercase().as_bytes()).to_le_bytes())
@@ -101,6 +103,8 @@ pub struct KeyCatalog {
     unbound_floor_lsn: Lsn,
     /// Nothing is known of the commits up to this LSN.
     floor_lsn: Lsn,
+    /// Disjoint and ascending. Each period extends from the target of a restore to that restore.
+    undone_periods: Vec<(Lsn, Lsn)>,
 }
 
 impl KeyCatalog {
@@ -180,7 +184,7 @@ impl KeyCatalog {
                 RewriteRows(table) => self.tables.entry(table).or_default().rewritten_rows = lsn,
                 RewriteTable(table) => self.tables.entry(table).or_default().rewritten_table = lsn,
                 RewriteAllTables => self.unknown_lsn = lsn,
-                Restore { to_lsn } => self.restore_lsns = Some((lsn, to_lsn)),
+                Restore { to_lsn } => self.apply_restore(lsn, to_lsn),
             }
             if !matches!(change, Register(..)) {
                 self.last_removal_lsn = lsn;
@@ -188,6 +192,29 @@ impl KeyCatalog {
         }
         if changes.iter().any(|change| matches!(change, Register(..) | Create(..) | Unbind(_))) {
             self.limit_size(lsn);
+        }
+    }
+
+    fn apply_restore(&mut self, lsn: Lsn, to_lsn: Lsn) {
+        self.restore_lsns = Some((lsn, to_lsn));
+        let periods = &mut self.undone_periods;
+        let mut start_lsn = to_lsn;
+        while let Some((earlier_start_lsn, _)) = periods.pop_if(|(_, end_lsn)| *end_lsn > to_lsn) {
+            start_lsn = start_lsn.min(earlier_start_lsn);
+        }
+        periods.push((start_lsn, lsn));
+        if periods.len() > MAX_UNDONE_PERIOD_COUNT {
+            periods[0].0 = periods.remove(0).0;
+        }
+    }
+
+    /// Returns the LSN after which a commit can make the head's rows differ from those of `view_lsn`.
+    fn find_divergence_lsn(&self, view_lsn: Lsn) -> Lsn {
+        match self.restore_lsns {
+            Some((lsn, to_lsn)) if to_lsn == view_lsn => lsn,
+            // A restore to an earlier snapshot brings back rows that the view's rows had replaced.
+            _ => (self.undone_periods.iter().find(|(_, end_lsn)| *end_lsn > view_lsn))
+                .map_or(view_lsn, |(start_lsn, _)| view_lsn.min(*start_lsn)),
         }
     }
 
@@ -240,6 +267,38 @@ impl KeyCatalog {
             && (!self.precedes_lists(view_lsn) || old_history.keeps_all_rows(view_lsn))
     }
 
+    /// Returns [`TableLineage::foreign_tables`] for a name that has had `bindings` since the divergence.
+    fn list_foreign_tables(&self, bindings: &[Binding], view_lsn: Lsn) -> Vec<(TableId, Lsn)> {
+        let (Some(first), Some(last)) = (bindings.first(), bindings.last()) else {
+            return Vec::new();
+        };
+        let Some((restore_lsn, to_lsn)) = self.restore_lsns.filter(|(lsn, _)| *lsn > view_lsn)
+        else {
+            return Vec::from_iter(
+                (last.table != first.table).then_some((last.table, last.arrival_lsn)),
+            );
+        };
+        // A restore does not move the ids. So a table that returns to the name across a restore may
+        // be another one, and a later rename can move an id whose own rename was undone.
+        let is_return = |earlier: &Binding, binding: &Binding| {
+            let is_crossed = |&(start_lsn, end_lsn): &(Lsn, Lsn)| {
+                start_lsn < binding.arrival_lsn && Some(end_lsn) > earlier.end_lsn
+            };
+            earlier.table == binding.table && !self.undone_periods.iter().any(is_crossed)
+        };
+        let is_undone = |binding: &Binding| {
+            binding.arrival_lsn > to_lsn.max(view_lsn) && last.arrival_lsn < restore_lsn
+        };
+        let is_foreign = |&(index, binding): &(usize, &Binding)| {
+            // Without an arrival, a restore has brought back the table of an earlier binding.
+            binding.arrival_lsn > 0
+                && !is_undone(binding)
+                && !bindings[..index].iter().any(|earlier| is_return(earlier, binding))
+        };
+        let foreign = bindings.iter().enumerate().skip(1).filter(is_foreign);
+        foreign.map(|(_, binding)| (binding.table, binding.arrival_lsn)).collect()
+    }
+
     /// Describes what has happened since `view_lsn` to the tables called `name`.
     pub fn trace_lineage(
         &self,
@@ -247,13 +306,11 @@ impl KeyCatalog {
         view_lsn: Lsn,
         old_history: &RowidHistory,
     ) -> TableLineage {
-        let restore_lsns = self.restore_lsns.filter(|(lsn, _)| *lsn > view_lsn);
-        // A restore to the view, or to an earlier snapshot, undoes all commits since the view.
-        let since = restore_lsns.filter(|(_, to_lsn)| *to_lsn <= view_lsn);
-        let since = since.map_or(view_lsn, |(lsn, _)| lsn);
+        let restore_lsn = self.restore_lsns.map(|(lsn, _)| lsn).filter(|lsn| *lsn > view_lsn);
+        let since = self.find_divergence_lsn(view_lsn);
         let history = self.names.get(&hash_name(name));
         let bindings = history.map_or(&[][..], |history| &history.bindings);
-        let has_ended = |binding: &Binding| binding.end_lsn.is_some_and(|end| end <= view_lsn);
+        let has_ended = |binding: &Binding| binding.end_lsn.is_some_and(|end| end <= since);
         let first_index = bindings.partition_point(has_ended);
         let create_member = |binding: &Binding| LineageMember {
             table: binding.table,
@@ -261,11 +318,18 @@ impl KeyCatalog {
             arrival_lsn: (binding.table != bindings[first_index].table)
                 .then_some(binding.arrival_lsn),
         };
+        let last_arrival_lsn = bindings.last().map_or(0, |binding| binding.arrival_lsn);
         TableLineage {
             since,
             members: bindings[first_index..].iter().map(create_member).collect(),
             unknown_lsn: self.unknown_lsn,
-            is_restored: restore_lsns.is_some(),
+            restore_lsn,
+            min_fate_lsn: last_arrival_lsn.max(restore_lsn.unwrap_or(0)),
+            // A commit without a list may have renamed tables, so two ids can mean one table.
+            foreign_tables: match self.unknown_lsn > since {
+                true => Vec::new(),
+                false => self.list_foreign_tables(&bindings[first_index..], view_lsn),
+            },
             floor_lsn: self.floor_lsn.max(history.map_or(0, |history| history.floor_lsn)),
             unlisted: match self.precedes_lists(since) {
                 true => old_history.describe_table(name, since),

@@ -22,7 +22,7 @@ pub enum RowFate {
     Rewritten,
     /// Like `Rewritten`. The commit with this LSN has no key list, and inserted rowids around it.
     PossiblyReplaced(Lsn),
-    /// It is another row, which the commit with this LSN inserted.
+    /// It is another row, which the commit with this LSN inserted, restored or renamed into place.
     Replaced(Lsn),
 }
 

@@ -17,11 +17,13 @@ pub enum KeyEvent {
     Deleted,
     Rewritten,
     Inserted,
+    /// Inserted as a copy of another table's row with the same rowid.
+    Copied,
 }
 
 impl KeyEvent {
     /// All variants, ascending.
-    pub const ALL: [Self; 3] = [Self::Deleted, Self::Rewritten, Self::Inserted];
+    pub const ALL: [Self; 4] = [Self::Deleted, Self::Rewritten, Self::Inserted, Self::Copied];
 }
 
 /// Asks which of `rowids` had `event` in a commit after `since`.
@@ -53,7 +55,7 @@ impl KeyQuery<'_> {
     pub fn search_list(&self, lsn: Lsn, list: &KeyList, entries: &mut Vec<KeyEntry>) {
         let tables = list.iter_existing_tables();
         for table in tables.filter(|table| table.id == self.table && lsn > self.since) {
-            let matches = self.rowids.intersect_set(table.get_rowids(self.event));
+            let matches = self.rowids.intersect_set(&table.get_rowids(self.event));
             entries.extend(matches.iter_ranges().map(|range| (range, lsn)));
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A row is replaced if its rowid was inserted after the view, and the view's row may have been
 //! removed. An insert alone is no evidence, since the row may be the device's own. So a table
-//! without a removal needs no lookup.
+//! without a removal needs no lookup. A row of another table that has taken over the name is a
+//! replacement too, unless it is a copy that was made after the view.
 
 use rangemap::RangeInclusiveMap;
 
@@ -42,29 +43,43 @@ pub struct TableLineage {
     pub(super) members: Vec<LineageMember>,
     /// The last commit whose list is incomplete.
     pub(super) unknown_lsn: Lsn,
-    pub(super) is_restored: bool,
+    /// The last restore, if it follows the view.
+    pub(super) restore_lsn: Option<Lsn>,
+    /// The last restore, or rename to this name. A resolution accepts a row as of the LSN in its fate,
+    /// and would conflict again with a later one of those.
+    pub(super) min_fate_lsn: Lsn,
+    /// The tables that may have the name in only one of the view and the head, each with the LSN of
+    /// its arrival.
+    pub(super) foreign_tables: Vec<(TableId, Lsn)>,
     /// Nothing is known of the commits up to this LSN.
     pub(super) floor_lsn: Lsn,
     pub(super) unlisted: UnlistedCommits,
 }
 
-/// Returns the inserts that match `query`, without the copies of another table's rows.
-async fn find_new_rows(source: &impl KeySource, query: KeyQuery<'_>) -> Result<Vec<KeyEntry>> {
+/// The last inserts of some rowids of a table.
+#[derive(Default)]
+struct Inserts {
+    /// Those that did not copy another table's row.
+    new_rows: RangeInclusiveMap<i64, Lsn>,
+    copies: RowidSet,
+}
+
+/// Returns the inserts that match `query`.
+async fn find_inserts(source: &impl KeySource, query: KeyQuery<'_>) -> Result<Inserts> {
     let mut entries = source.find_entries(query).await?;
     if entries.is_empty() {
-        return Ok(entries);
+        return Ok(Inserts::default());
     }
     entries.sort_by_key(|(_, lsn)| *lsn);
     let rowids = &entries.iter().map(|(range, _)| range.clone()).collect();
-    let mut inserts = RangeInclusiveMap::from_iter(entries);
-    let query = KeyQuery { event: KeyEvent::Rewritten, rowids, ..query };
-    for (rewritten, lsn) in source.find_entries(query).await? {
-        let copies = inserts.overlapping(&rewritten).filter(|(_, insert_lsn)| **insert_lsn == lsn);
-        for range in Vec::from_iter(copies.map(|(range, _)| intersect_ranges(range, &rewritten))) {
-            inserts.remove(range);
-        }
+    let (mut new_rows, mut copies) = (RangeInclusiveMap::from_iter(entries), RowidSet::default());
+    let query = KeyQuery { event: KeyEvent::Copied, rowids, ..query };
+    for (copied, lsn) in source.find_entries(query).await? {
+        let inserts = new_rows.overlapping(&copied).filter(|(_, other_lsn)| **other_lsn == lsn);
+        copies.extend(inserts.map(|(range, _)| intersect_ranges(range, &copied)));
     }
-    Ok(inserts.into_iter().collect())
+    copies.iter_ranges().for_each(|range| new_rows.remove(range));
+    Ok(Inserts { new_rows, copies })
 }
 
 impl TableLineage {
@@ -73,15 +88,26 @@ impl TableLineage {
         self.members.iter().any(|member| member.table == table)
     }
 
+    /// States that the view includes the commit `lsn`, and so any rename in it.
+    pub fn add_own_commit(&mut self, lsn: Lsn) {
+        self.foreign_tables.retain(|(_, arrival_lsn)| *arrival_lsn != lsn);
+    }
+
+    /// Returns whether the name may mean another table at the head than in the view.
+    pub fn has_foreign_table(&self) -> bool {
+        !self.foreign_tables.is_empty()
+    }
+
     /// Returns the fates of `rowids`.
     pub async fn find_fates(&self, source: &impl KeySource, rowids: &RowidSet) -> Result<FateMap> {
         let assign_to_all = |fate| rowids.iter_ranges().map(|range| (range, fate)).collect();
+        let create_fate = |lsn: Lsn| RowFate::Replaced(lsn.max(self.min_fate_lsn));
         if self.since < self.floor_lsn {
-            return Ok(assign_to_all(RowFate::Replaced(self.floor_lsn)));
+            return Ok(assign_to_all(create_fate(self.floor_lsn)));
         }
         let rewrite_lsns = self.members.iter().map(|member| member.lsns.rewritten_table);
         let rewrite_lsn = rewrite_lsns.fold(self.unknown_lsn, Lsn::max);
-        let has_unlisted_deletes = rewrite_lsn > self.since || self.is_restored;
+        let has_unlisted_deletes = rewrite_lsn > self.since || self.restore_lsn.is_some();
         let has_other_table = self.members.iter().any(|member| member.arrival_lsn.is_some());
 
         let mut fates: FateMap =
@@ -122,14 +148,21 @@ impl TableLineage {
             let unlisted_lsn = if has_unlisted_deletes { Some(0) } else { member.arrival_lsn };
             if let Some(lsn) = unlisted_lsn {
                 let query = create_query(rowids, lsn.max(self.since));
-                inserts.extend(find_new_rows(source, query).await?);
+                inserts.extend(find_inserts(source, query).await?.new_rows);
             }
             if !deleted.is_empty() {
                 inserts.extend(source.find_entries(create_query(&deleted, self.since)).await?);
             }
         }
+        for &(table, arrival_lsn) in &self.foreign_tables {
+            let (event, since) = (KeyEvent::Inserted, self.since);
+            let query = KeyQuery { event, table, rowids, since, max_entry_count: usize::MAX };
+            let (copies, mut others) = (find_inserts(source, query).await?.copies, rowids.clone());
+            copies.iter_ranges().for_each(|range| others.remove_range(range));
+            inserts.extend(others.iter_ranges().map(|range| (range, arrival_lsn)));
+        }
         inserts.sort_by_key(|(_, lsn)| *lsn);
-        fates.extend(inserts.into_iter().map(|(range, lsn)| (range, RowFate::Replaced(lsn))));
+        fates.extend(inserts.into_iter().map(|(range, lsn)| (range, create_fate(lsn))));
         Ok(fates)
     }
 

@@ -1,5 +1,7 @@
 //! The keys that one commit inserted, updated, deleted and rewrote.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -111,11 +113,13 @@ impl KeySet {
 
 impl TableKeys {
     /// Returns the rowids that had `event`.
-    pub fn get_rowids(&self, event: KeyEvent) -> &RowidSet {
+    pub fn get_rowids(&self, event: KeyEvent) -> Cow<'_, RowidSet> {
+        let Self { inserted, deleted, rewritten, .. } = self;
         match event {
-            KeyEvent::Deleted => &self.deleted.rowids,
-            KeyEvent::Rewritten => &self.rewritten.rowids,
-            KeyEvent::Inserted => &self.inserted.rowids,
+            KeyEvent::Deleted => Cow::Borrowed(&deleted.rowids),
+            KeyEvent::Rewritten => Cow::Borrowed(&rewritten.rowids),
+            KeyEvent::Inserted => Cow::Borrowed(&inserted.rowids),
+            KeyEvent::Copied => Cow::Owned(rewritten.rowids.intersect_set(&inserted.rowids)),
         }
     }
 }
