@@ -10,22 +10,25 @@ use lazypage_core::script::{Conflict, ConflictKind, Rows, Script, Statement, Val
 use lazypage_core::wire::LARGE_PARAMETER_BYTES;
 use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
 use lazypage_patched_sqlite::budget::{CpuMeter, PageReadTimer};
-use lazypage_patched_sqlite::{Handle, SQLITE_CONSTRAINT, ValueRef, allocator, stack};
+use lazypage_patched_sqlite::{
+    Handle, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_MISMATCH, ValueRef, allocator, stack,
+};
 use lazypage_vfs::{
     ContentVersion, Database, DirtyPages, Environment, PageSource, with_environment,
 };
 
 use self::overlay::LayeredSource;
+pub(crate) use self::schema_loading::SharedFormat;
+use self::schema_loading::{SharedSchema, Statistics};
 use crate::record::shown_inserts::KeptRowids;
 use crate::session::Session;
 use crate::tracker::ChangeTracker;
 use crate::transaction::{RowUse, Transaction};
-use crate::{
-    ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
-};
+use crate::{ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput};
 
 mod device;
 mod overlay;
+mod schema_loading;
 
 pub use device::may_change_schema;
 
@@ -53,6 +56,10 @@ pub struct Connection<S: PageSource + 'static> {
     transaction: Option<Transaction>,
     /// The named parameters of the script that `transaction` began with.
     parameters: Vec<(String, Value)>,
+    /// Set if the connection serves many volumes.
+    shared_schema: Option<Box<SharedSchema>>,
+    /// Those that a sandboxed connection has loaded with its own schema.
+    statistics: Option<Statistics>,
     /// Declared before `database`, so that it is dropped first.
     pub(crate) session: Session,
     database: SharedDatabase<S>,
@@ -89,6 +96,8 @@ impl<S: PageSource + 'static> Connection<S> {
         Ok(Self {
             transaction: None,
             parameters: Vec::new(),
+            shared_schema: None,
+            statistics: None,
             session: Session::new(handle, tracker, page_size, options.cache_bytes)?,
             database,
             sandbox: options.sandbox,
@@ -324,7 +333,7 @@ impl<S: PageSource + 'static> Connection<S> {
     /// Switches to another source with the same page size. Only the schema caches are kept.
     pub(crate) fn replace_source(&mut self, source: S) {
         self.discard_kept_changes();
-        self.unconfirmed_version = None;
+        (self.unconfirmed_version, self.previous_version) = (None, None);
         self.get_database().invalidate_page_cache();
         let overlay = self.get_overlay();
         (overlay.source, overlay.trace) = (source, None);
@@ -383,7 +392,12 @@ impl<S: PageSource + 'static> Connection<S> {
     /// Notes a failure that may have left state in SQLite, and truncates the message of `error`,
     /// which can quote any value or name.
     fn handle_error(&mut self, mut error: Error) -> Error {
-        self.has_failed |= error.sqlite_code.is_some_and(|code| code & 0xFF != SQLITE_CONSTRAINT);
+        self.has_failed |= error.sqlite_code.is_some_and(|code| match code & 0xFF {
+            SQLITE_CONSTRAINT => false,
+            // On a shared schema, these come from a name or a value of a statement on rows.
+            SQLITE_ERROR | SQLITE_MISMATCH => self.shared_schema.is_none(),
+            _ => true,
+        });
         if error.message.len() > MAX_MESSAGE_BYTES {
             let end = error.message.floor_char_boundary(MAX_MESSAGE_BYTES);
             error.message = format!("{}...", &error.message[..end]);
@@ -463,20 +477,7 @@ impl<S: PageSource + 'static> Connection<S> {
                 .set(Some(MAX_BOUNDED_INSTRUCTION_COUNT));
         }
         let snapshot = self.get_overlay().hold_snapshot()?;
-        if self.previous_version.replace(snapshot.version) != Some(snapshot.version)
-            && self.session.has_volume_state
-        {
-            self.session.handle.expire_full_text_options();
-        }
-        let cookie = self.get_database().load_schema_cookie(snapshot)?;
-        let stored_cookie = self.get_database().get_stored_schema_cookie();
-        self.session.handle.set_cookie_offset(cookie.wrapping_sub(stored_cookie.unwrap_or(0)));
-        // SQLite ignores a failed read of its statistics, and would keep planning without them.
-        self.session.synchronize_schema(cookie).inspect_err(|error| {
-            if !is_terminal_error(error) {
-                self.invalidate_caches();
-            }
-        })?;
+        let stored_cookie = self.load_schema(snapshot)?;
         let transaction =
             Transaction::begin(&mut self.session, script, options, sandbox, explains_conflicts)?;
         if let Some(recorder) = &mut self.session.tracker.borrow_mut().recorder {

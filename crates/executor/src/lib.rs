@@ -4,9 +4,10 @@
 //! the changed pages. `docs/reference/write-modes.md` describes what the [`RunMode`]s guarantee.
 //!
 //! Each of these modules imports only later ones: `pool`, `connection`, `transaction`, `run`,
-//! `session`, `tracker`, `execution`, `record`, `verify`, `rowids`, `statement`, `row_event`,
+//! `catalogs`, `session`, `tracker`, `execution`, `record`, `verify`, `rowids`, `statement`, `row_event`,
 //! `schema`, `options`.
 
+mod catalogs;
 mod connection;
 mod execution;
 mod options;

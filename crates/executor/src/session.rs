@@ -17,27 +17,42 @@ use lazypage_patched_sqlite::{CompiledStatement, Failure, Handle};
 use crate::schema::{SEQUENTIAL_TABLE, Schema};
 use crate::statement::PreparedStatement;
 use crate::statement::lexer::{
-    Verb, find_conditional_name, find_verb, has_order_by, has_outer_select, may_write,
+    Verb, find_conditional_name, find_verb, has_order_by, has_outer_select, is_row_statement,
+    may_write,
 };
 use crate::tracker::ChangeTracker;
 
 const MAX_CACHED_STATEMENT_COUNT: usize = 128;
 const MAX_CACHED_STATEMENT_BYTES: usize = 128 << 10;
 
-const VOLUME_STATE_QUERY: &str = "SELECT 1 FROM main.sqlite_schema
-    WHERE name LIKE 'sqlite_stat%' OR sql LIKE '%virtual%using%' LIMIT 1";
+const VIRTUAL_TABLE_QUERY: &str =
+    "SELECT 1 FROM main.sqlite_schema WHERE sql LIKE '%virtual%using%' LIMIT 1";
 
-pub struct Session {
+/// The table and the SQL of some rows of `sqlite_schema`.
+pub type Definitions = Rc<[(String, String)]>;
+
+/// What follows from one schema.
+#[derive(Default)]
+pub struct SchemaCaches {
     statements: HashMap<String, Rc<PreparedStatement>>,
     schema: Option<Rc<Schema>>,
+    /// By the condition of [`Session::list_definitions`].
+    definitions: Vec<(&'static str, Definitions)>,
+}
+
+impl SchemaCaches {
+    pub fn new(schema: Schema) -> Self {
+        Self { schema: Some(Rc::new(schema)), ..Self::default() }
+    }
+}
+
+pub struct Session {
+    pub caches: SchemaCaches,
     /// The cookie that the caches belong to. `None` after a schema change in this transaction.
     schema_cookie: Option<u32>,
     /// How many different cookies the connection has had.
     schema_count: u64,
-    /// Whether SQLite caches more than the schema's pages say: statistics or virtual tables.
-    pub has_volume_state: bool,
-    /// Whether SQLite must parse the schema of `schema_cookie` again, to load other statistics.
-    is_schema_unloaded: bool,
+    pub has_virtual_tables: bool,
     /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
     pending_cache_bytes: Option<usize>,
     settings: Settings,
@@ -60,14 +75,11 @@ impl Session {
         page_size: usize,
         cache_bytes: usize,
     ) -> Result<Self> {
-        let (statements, schema, schema_cookie) = Default::default();
         let session = Self {
-            statements,
-            schema,
-            schema_cookie,
+            caches: SchemaCaches::default(),
+            schema_cookie: None,
             schema_count: 0,
-            has_volume_state: false,
-            is_schema_unloaded: false,
+            has_virtual_tables: false,
             pending_cache_bytes: Some(cache_bytes),
             settings: Settings::default(),
             are_settings_applied: true,
@@ -92,18 +104,17 @@ impl Session {
         result
     }
 
+    /// Returns whether SQLite's schema and the caches belong to `cookie`.
+    pub fn has_schema(&self, cookie: u32) -> bool {
+        self.schema_cookie == Some(cookie)
+    }
+
     /// Brings SQLite's schema and the caches to `cookie`, at the start of a transaction.
     pub fn synchronize_schema(&mut self, cookie: u32) -> Result<()> {
-        let is_unloaded = std::mem::take(&mut self.is_schema_unloaded);
-        if self.schema_cookie == Some(cookie) {
-            if is_unloaded {
-                self.handle.query_rows("SELECT 1 FROM main.sqlite_schema LIMIT 1")?;
-            }
-            return Ok(());
-        }
         self.invalidate_schema();
         // SQLite notices another schema only when it runs a statement, not when it compiles one.
-        self.has_volume_state = !self.handle.query_rows(VOLUME_STATE_QUERY)?.is_empty();
+        self.has_virtual_tables = !self.handle.is_schema_shared()
+            && !self.handle.query_rows(VIRTUAL_TABLE_QUERY)?.is_empty();
         self.schema_count += 1;
         if let Some(cache_bytes) = self.pending_cache_bytes {
             let sql = format!("PRAGMA cache_size = -{}", cache_bytes.div_ceil(1024).max(1));
@@ -115,21 +126,26 @@ impl Session {
     }
 
     /// Returns whether the caches follow from the pages of the first schema that it loaded,
-    /// apart from `has_volume_state`.
+    /// apart from statistics and virtual tables.
     pub fn has_shareable_schema(&self) -> bool {
         self.schema_cookie.is_some() && self.schema_count == 1
     }
 
-    /// Drops the statements, whose plans belong to the statistics that SQLite has just unloaded.
-    pub fn handle_unloaded_schema(&mut self) {
-        self.statements.clear();
-        self.is_schema_unloaded = true;
+    /// Precedes a reload of the same schema with other statistics, which is no schema change.
+    pub fn handle_changed_statistics(&mut self) {
+        self.schema_count -= 1;
     }
 
     pub fn invalidate_schema(&mut self) {
-        self.statements.clear();
-        self.schema = None;
+        self.caches = SchemaCaches::default();
         self.schema_cookie = None;
+    }
+
+    /// Fails unless the connection has a schema of its own. See [`SchemaSharing::Refused`].
+    ///
+    /// [`SchemaSharing::Refused`]: lazypage_patched_sqlite::authorizer::SchemaSharing::Refused
+    pub fn require_own_schema(&self) -> Result<()> {
+        self.handle.callbacks.authorizer.borrow_mut().require_own_schema()
     }
 
     /// Clears the caches if a rollback may have undone a schema change.
@@ -143,7 +159,7 @@ impl Session {
     /// They would not undo their changes after a violation.
     pub fn handle_transaction_end(&mut self) {
         if std::mem::take(&mut self.has_deferred_foreign_keys) {
-            self.statements.clear();
+            self.caches.statements.clear();
         }
     }
 
@@ -160,7 +176,9 @@ impl Session {
         let differs =
             |other: Settings| Setting::ALL.iter().any(|&it| settings.get(it) != other.get(it));
         if current.is_none_or(differs) {
-            self.statements.clear();
+            // SQLite would compile the statements of all volumes again.
+            self.require_own_schema().inspect_err(|_| self.are_settings_applied = true)?;
+            self.caches.statements.clear();
             self.handle.apply_settings(current, settings)?;
         }
         (self.settings, self.are_settings_applied) = (settings, true);
@@ -212,16 +230,19 @@ impl Session {
     }
 
     pub fn load_schema(&mut self) -> Result<Rc<Schema>> {
-        if let Some(schema) = &self.schema {
+        if let Some(schema) = &self.caches.schema {
             return Ok(schema.clone());
         }
         let schema = self.run_unauthorized(Schema::load)?;
-        Ok(self.schema.insert(Rc::new(schema)).clone())
+        Ok(self.caches.schema.insert(Rc::new(schema)).clone())
     }
 
     pub fn prepare_statement(&mut self, sql: &str) -> Result<Rc<PreparedStatement>> {
-        if let Some(statement) = self.statements.get(sql) {
+        if let Some(statement) = self.caches.statements.get(sql) {
             return Ok(statement.clone());
+        }
+        if !is_row_statement(sql) {
+            self.require_own_schema()?;
         }
         let authorizer = &self.handle.callbacks.authorizer;
         authorizer.borrow_mut().accesses = Some(Accesses::default());
@@ -229,7 +250,7 @@ impl Session {
         let mut accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
         if accesses.defers_foreign_keys.is_some() {
             self.has_deferred_foreign_keys = true;
-            self.statements.clear();
+            self.caches.statements.clear();
         }
         let compiled = compiled?;
         if compiled.is_explain {
@@ -274,31 +295,43 @@ impl Session {
             && !statement.compiled.is_explain
             && sql.len() + statement.compiled.get_memory_bytes() <= MAX_CACHED_STATEMENT_BYTES
         {
-            if self.statements.len() >= MAX_CACHED_STATEMENT_COUNT {
-                self.statements.clear();
+            if self.caches.statements.len() >= MAX_CACHED_STATEMENT_COUNT {
+                self.caches.statements.clear();
             }
-            self.statements.insert(sql.to_owned(), statement.clone());
+            self.caches.statements.insert(sql.to_owned(), statement.clone());
         }
         Ok(statement)
     }
 
+    /// Returns the definitions that match the SQL `condition`.
+    pub fn list_definitions(&mut self, condition: &'static str) -> Result<Definitions> {
+        if let Some(cached) = self.caches.definitions.iter().find(|entry| entry.0 == condition) {
+            return Ok(cached.1.clone());
+        }
+        let query = format!("SELECT tbl_name, sql FROM main.sqlite_schema WHERE {condition}");
+        let convert_row = |row: Vec<Value>| match <[Value; 2]>::try_from(row) {
+            Ok([Value::Text(table), Value::Text(sql)]) => Some((table, sql)),
+            _ => None,
+        };
+        let rows = self.handle.query_rows(&query)?;
+        let definitions = Definitions::from_iter(rows.into_iter().filter_map(convert_row));
+        self.caches.definitions.push((condition, definitions.clone()));
+        Ok(definitions)
+    }
+
     /// Returns the definitions of the views that a statement reads.
-    fn read_views(&self, accesses: &Accesses) -> Result<Vec<String>> {
+    fn read_views(&mut self, accesses: &Accesses) -> Result<Vec<String>> {
         if accesses.contexts.is_empty() {
             return Ok(Vec::new());
         }
-        let sql = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'view'";
         // A context has the spelling of the statement that names the view.
         let is_read = |name: &str| accesses.contexts.iter().any(|it| it.eq_ignore_ascii_case(name));
-        let get_definition = |row: &Vec<Value>| match &row[..] {
-            [Value::Text(name), Value::Text(sql)] if is_read(name) => Some(sql.clone()),
-            _ => None,
-        };
-        Ok(self.handle.query_rows(sql)?.iter().filter_map(get_definition).collect())
+        let views = self.list_definitions("type = 'view'")?;
+        Ok(views.iter().filter(|(name, _)| is_read(name)).map(|(_, sql)| sql.clone()).collect())
     }
 
     pub fn read_user_version(&self) -> Result<i32> {
-        Ok(self.handle.query_integer("PRAGMA user_version")? as i32)
+        Ok(self.run_unauthorized(|handle| handle.query_integer("PRAGMA user_version"))? as i32)
     }
 
     /// Fails if a sandboxed transaction has used up its CPU time.

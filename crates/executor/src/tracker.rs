@@ -148,7 +148,7 @@ impl ChangeTracker {
             }
             return None;
         }
-        statement.schema.tables_by_storage.get(storage_name).cloned()
+        statement.schema.find_table(storage_name).cloned()
     }
 
     /// Adds `event` to the key list. `is_allocated` is true if its new rowid is from [`Self::rowids`].
@@ -384,7 +384,7 @@ impl RowObserver for ChangeTracker {
         is_direct: bool,
         is_taken: &mut dyn FnMut(i64) -> Result<bool>,
     ) -> Result<Option<i64>> {
-        let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
+        let table = self.statement.as_ref().and_then(|it| it.schema.find_table_by_root(root_page));
         let Some(table) = table else { return Ok(None) };
         let Some(effects) = &mut self.effects else {
             return self.rowids.choose_rowid(table, RowidRule::ByPosition, is_taken, |_| false);
@@ -397,7 +397,7 @@ impl RowObserver for ChangeTracker {
     }
 
     fn observe_native_rowid(&mut self, root_page: u32, rowid: i64) {
-        let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
+        let table = self.statement.as_ref().and_then(|it| it.schema.find_table_by_root(root_page));
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
         self.keys.iter_mut().for_each(|keys| keys.add_native_rowid(root_page, rowid));

@@ -152,7 +152,7 @@ impl Transaction {
             );
         }
         // A virtual table touches pages while it commits, which a prefetch needs too.
-        if self.discard_changes && !session.has_volume_state {
+        if self.discard_changes && !session.has_virtual_tables {
             session.run_command("ROLLBACK")?;
         } else {
             self.commit_sqlite_transaction(session)?;

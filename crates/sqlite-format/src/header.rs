@@ -11,6 +11,7 @@ pub const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
 const FIRST_FREELIST_TRUNK: usize = 32;
 pub const SCHEMA_COOKIE: usize = 40;
+const SCHEMA_FORMAT: usize = 44;
 /// It is 0 without `auto_vacuum`.
 const LARGEST_ROOT_PAGE: usize = 52;
 const TEXT_ENCODING: usize = 56;
@@ -98,6 +99,23 @@ pub fn write_page_size(header: &mut [u8], page_size: usize) {
 /// Returns whether the header's page size is the length of `page`.
 pub fn has_matching_page_size(page: &[u8]) -> bool {
     page[PAGE_SIZE] == encode_page_size(page.len())
+}
+
+/// The page size, the reserved bytes, the payload fractions, the schema format and the text encoding.
+pub type FormatFields = [u32; 4];
+
+/// Returns the fields that a connection keeps from its first database, unless `page` is no header of
+/// a writable database with its own length as the page size.
+pub fn read_format_fields(page: &[u8]) -> Option<FormatFields> {
+    let is_writable = page.len() >= HEADER_BYTES
+        && page.starts_with(MAGIC)
+        && has_matching_page_size(page)
+        && page[FORMAT_VERSIONS].iter().all(|version| (1..=WAL_FORMAT).contains(version));
+    is_writable.then(|| {
+        let [layout, schema_format, encoding] = [RESERVED_BYTE_COUNT, SCHEMA_FORMAT, TEXT_ENCODING]
+            .map(|offset| read_field(page, offset));
+        [page.len() as u32, layout, schema_format, encoding]
+    })
 }
 
 pub fn is_wal_format(page: &[u8]) -> bool {

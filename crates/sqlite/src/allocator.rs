@@ -10,6 +10,13 @@ pub const UNLIMITED_BYTES: i64 = i64::MAX / 2;
 
 thread_local! {
     static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
+    static REFUSAL_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns how many of SQLite's allocations this thread has refused. SQLite tolerates some
+/// refusals, which can leave its caches incomplete.
+pub fn count_refusals() -> u64 {
+    REFUSAL_COUNT.get()
 }
 
 /// Sets by how much SQLite's heap may grow on this thread, and returns the previous allowance.
@@ -32,7 +39,7 @@ mod native {
 
     use libsqlite3_sys::{SQLITE_CONFIG_GETMALLOC, SQLITE_CONFIG_MALLOC, sqlite3_mem_methods};
 
-    use super::REMAINING_BYTES;
+    use super::{REFUSAL_COUNT, REMAINING_BYTES};
     use crate::budget::abandon_short_run;
     use crate::ffi;
     use crate::stack::check_stack;
@@ -62,6 +69,7 @@ mod native {
         if is_allowed {
             REMAINING_BYTES.set(remaining);
         } else {
+            REFUSAL_COUNT.set(REFUSAL_COUNT.get() + 1);
             abandon_short_run();
         }
         is_allowed

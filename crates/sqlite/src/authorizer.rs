@@ -108,8 +108,19 @@ pub struct Accesses {
     pub is_local_pragma: bool,
 }
 
+/// Whether a connection takes its schema from catalogs, and so serves many volumes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SchemaSharing {
+    #[default]
+    Disabled,
+    Enabled,
+    /// As `Enabled`, and the current script needs a connection of its own. Its result is void.
+    Refused,
+}
+
 #[derive(Default)]
 pub struct Authorizer {
+    pub sharing: SchemaSharing,
     pub is_sandboxed: bool,
     /// Whether a server must be able to run the current transaction.
     pub requires_portability: bool,
@@ -122,10 +133,22 @@ pub struct Authorizer {
 }
 
 impl Authorizer {
+    /// Fails on a connection that shares its schema, and marks its script as [`SchemaSharing::Refused`].
+    pub fn require_own_schema(&mut self) -> Result<()> {
+        if self.sharing != SchemaSharing::Disabled {
+            self.sharing = SchemaSharing::Refused;
+            bail!(Internal, "the script cannot run on a shared schema");
+        }
+        Ok(())
+    }
+
     /// Returns `SQLITE_OK`, or `SQLITE_IGNORE` for a pragma that SQLite must not apply.
     pub fn authorize_action(&mut self, action: &Action<'_>) -> Result<c_int> {
         if self.is_suspended {
             return Ok(SQLITE_OK);
+        }
+        if !accesses_only_rows(action) {
+            self.require_own_schema()?;
         }
         if matches!(action.code, SQLITE_ATTACH | SQLITE_DETACH) {
             bail!(SqlError, "ATTACH and DETACH are not allowed: a transaction covers one volume");
@@ -172,6 +195,20 @@ pub fn check_table_permission(
         bail!(PermissionDenied, "the token does not permit to {verb} the table {table}");
     }
     Ok(())
+}
+
+/// Returns whether `action` leaves the schema, the statistics and the connection as they are.
+fn accesses_only_rows(&Action { code, first: table, database, .. }: &Action<'_>) -> bool {
+    match code {
+        SQLITE_SELECT | SQLITE_FUNCTION | SQLITE_RECURSIVE => true,
+        SQLITE_TRANSACTION | SQLITE_SAVEPOINT => true,
+        SQLITE_READ => database != "temp",
+        SQLITE_INSERT | SQLITE_UPDATE | SQLITE_DELETE => {
+            database == "main"
+                && table.get(..7).is_none_or(|prefix| !prefix.eq_ignore_ascii_case("sqlite_"))
+        }
+        _ => false,
+    }
 }
 
 fn is_listed(name: &str, list: &[&str]) -> bool {

@@ -73,7 +73,7 @@ unsafe extern "C" {
         visit_value: unsafe extern "C" fn(*mut c_void, *mut ffi::sqlite3_value),
     ) -> c_int;
     #[cfg(not(target_family = "wasm"))]
-    fn lazypage_sqlite3_reset_volume_state(db: *mut ffi::sqlite3) -> c_int;
+    fn lazypage_sqlite3_reset_virtual_tables(db: *mut ffi::sqlite3) -> c_int;
     fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
@@ -94,27 +94,15 @@ pub struct StoredRow {
     pub leaf_hash: u64,
 }
 
-/// The result of [`Handle::reset_volume_state`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum VolumeStateReset {
-    Failed,
-    SchemaKept,
-    SchemaUnloaded,
-}
-
 impl Handle {
-    /// Drops what SQLite caches beyond the schema's pages: statistics, and the state of virtual
-    /// tables. No transaction may be open.
-    pub fn reset_volume_state(&mut self) -> VolumeStateReset {
+    /// Drops what virtual tables have cached of the database's content, and returns whether that was
+    /// possible. No transaction may be open.
+    pub fn reset_virtual_tables(&mut self) -> bool {
         #[cfg(not(target_family = "wasm"))]
         // SAFETY: the connection is open.
-        match unsafe { lazypage_sqlite3_reset_volume_state(self.raw) } {
-            0 => VolumeStateReset::Failed,
-            2 => VolumeStateReset::SchemaUnloaded,
-            _ => VolumeStateReset::SchemaKept,
-        }
+        return unsafe { lazypage_sqlite3_reset_virtual_tables(self.raw) } != 0;
         #[cfg(target_family = "wasm")]
-        VolumeStateReset::Failed
+        false
     }
 
     /// Replaces the `current` settings, which are `None` if unknown. SQLite then compiles every

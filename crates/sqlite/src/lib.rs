@@ -15,6 +15,7 @@ mod hooks;
 mod math;
 mod observer;
 mod partial;
+pub mod shared_schema;
 pub mod stack;
 mod statement;
 pub mod time_zone;
@@ -22,8 +23,9 @@ mod value;
 
 pub use callbacks::CallbackState;
 pub use handle::{Failure, Handle, get_sqlite_version};
-pub use hooks::VolumeStateReset;
-pub use libsqlite3_sys::{SQLITE_CONSTRAINT, SQLITE_CONSTRAINT_FOREIGNKEY};
+pub use libsqlite3_sys::{
+    SQLITE_CONSTRAINT, SQLITE_CONSTRAINT_FOREIGNKEY, SQLITE_ERROR, SQLITE_MISMATCH,
+};
 pub use observer::{
     InsertSource, OverriddenConflict, PendingChange, ReadFailure, Resolution, RowObserver,
     VirtualUpdate,

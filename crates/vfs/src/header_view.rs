@@ -17,11 +17,14 @@ use lazypage_sqlite_format::header::{
     set_portable_marker, write_field,
 };
 
+const CONSTANT_COOKIE: u32 = 1;
 const MAX_KNOWN_COOKIE_COUNT: usize = 256;
 
 /// Translates page 0 between its stored and its presented form, for one connection.
 #[derive(Debug, Default)]
 pub struct HeaderView {
+    /// Whether SQLite always sees [`CONSTANT_COOKIE`].
+    pub has_constant_cookie: bool,
     change_counter: u32,
     cookie_offset: u32,
     /// The schema cookie that SQLite sees.
@@ -45,6 +48,11 @@ impl HeaderView {
     pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64, may_reuse_cookie: bool) {
         self.advance_change_counter();
         let cookie = read_field(stored, SCHEMA_COOKIE);
+        if self.has_constant_cookie {
+            self.cookie_offset = CONSTANT_COOKIE.wrapping_sub(cookie);
+            self.current_cookie = Some(CONSTANT_COOKIE);
+            return;
+        }
         if self.schema_identity.replace((cookie, schema_digest)) == Some((cookie, schema_digest)) {
             return;
         }

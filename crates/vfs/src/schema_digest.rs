@@ -2,7 +2,6 @@
 //!
 //! Malformed pages end the traversal without an error: SQLite reports them itself.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lazypage_core::{PageIndex, PageSet, Result};
@@ -45,7 +44,7 @@ impl SchemaKey {
         let mut hasher = blake3::Hasher::new_keyed(&key);
         hasher.update(&first_page);
         let read_page = |index, page: &mut [u8]| source.read_page(index, page);
-        visit_linked_pages(&first_page, page_count, read_page, |page| _ = hasher.update(page))?;
+        visit_linked_pages(&first_page, 1, page_count, read_page, |page| _ = hasher.update(page))?;
         Ok(Self(hasher.finalize().into()))
     }
 }
@@ -55,23 +54,35 @@ impl SchemaKey {
 #[derive(Default)]
 pub struct SchemaPages {
     /// The result of [`compute_schema_digest`].
-    pub digest: Option<u64>,
-    pages: BTreeMap<PageIndex, Vec<u8>>,
+    pub digest: u64,
+    /// The index of each page, ascending, with its offset in `bytes`.
+    offsets: Vec<(PageIndex, usize)>,
+    bytes: Vec<u8>,
     /// The result of `list_math_roots`, once it is known.
     math_roots: Option<PageSet>,
 }
 
 impl SchemaPages {
+    /// Replaces the copy, and reads each page once. After an error, the copy is incomplete.
     pub fn copy_pages(
+        &mut self,
         first_page: &[u8],
         page_count: u32,
         mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
-    ) -> Result<Self> {
-        let mut pages = BTreeMap::new();
+    ) -> Result<()> {
+        self.offsets.clear();
+        self.bytes.clear();
         let digest = compute_schema_digest(first_page, page_count, |index, page| {
-            read_page(index, page).map(|()| _ = pages.insert(index, page.to_vec()))
+            read_page(index, page)?;
+            self.offsets.push((index, self.bytes.len()));
+            self.bytes.extend_from_slice(page);
+            Ok(())
         })?;
-        Ok(Self { digest: Some(digest), pages, math_roots: None })
+        self.offsets.sort_unstable();
+        if std::mem::replace(&mut self.digest, digest) != digest {
+            self.math_roots = None;
+        }
+        Ok(())
     }
 
     /// Returns whether the page `index` is the root of a math index. `first_page` is page 0.
@@ -84,14 +95,19 @@ impl SchemaPages {
         Ok(self.math_roots.as_ref().is_some_and(|numbers| numbers.contains(index + 1)))
     }
 
+    fn find_offset(&self, index: PageIndex) -> Option<usize> {
+        let position = self.offsets.binary_search_by_key(&index, |entry| entry.0).ok()?;
+        Some(self.offsets[position].1)
+    }
+
     pub fn has_any_page(&self, indexes: &PageSet) -> bool {
-        self.pages.keys().any(|&index| indexes.contains(index))
+        indexes.iter().any(|index| self.find_offset(index).is_some())
     }
 
     /// Any other page reads as zeros.
     pub fn read_page(&self, index: PageIndex, page: &mut [u8]) -> Result<()> {
-        match self.pages.get(&index) {
-            Some(bytes) => page.copy_from_slice(bytes),
+        match self.find_offset(index) {
+            Some(offset) => page.copy_from_slice(&self.bytes[offset..][..page.len()]),
             None => page.fill(0),
         }
         Ok(())
@@ -110,22 +126,37 @@ pub fn compute_schema_digest(
     page_count: u32,
     read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
 ) -> Result<u64> {
-    let mut digest = xxh3_64_with_seed(&first_page[HEADER_BYTES..], 0);
+    let seed = xxh3_64_with_seed(&first_page[HEADER_BYTES..], 0);
+    compute_tree_digest(first_page, 1, page_count, seed, read_page)
+}
+
+/// Returns the digest of the b-tree `root_page`, without `first_page`.
+pub fn compute_tree_digest(
+    first_page: &[u8],
+    root_page: u32,
+    page_count: u32,
+    seed: u64,
+    read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
+) -> Result<u64> {
+    let mut digest = seed;
     let add_bytes = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-    visit_linked_pages(first_page, page_count, read_page, add_bytes)?;
+    visit_linked_pages(first_page, root_page, page_count, read_page, add_bytes)?;
     Ok(digest)
 }
 
-/// Passes each other page of the b-tree rooted in `first_page` to `visit_bytes`.
+/// Passes each page of the b-tree `root_page`, except `first_page`, to `visit_bytes`.
 fn visit_linked_pages(
     first_page: &[u8],
+    root_page: u32,
     page_count: u32,
     mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
     mut visit_bytes: impl FnMut(&[u8]),
 ) -> Result<()> {
     let usable_size = read_usable_size(first_page);
-    let mut pending = Vec::new();
-    collect_links(0, &first_page[..usable_size], &mut pending);
+    let mut pending = vec![Link::Tree(root_page)];
+    if root_page == 1 {
+        collect_links(0, &first_page[..usable_size], &mut pending);
+    }
     let mut visited = PageSet::default();
     let mut page = Vec::new();
     while let Some(link) = pending.pop() {
@@ -146,7 +177,7 @@ fn visit_linked_pages(
 
 /// Appends the children and the overflow pages of `page`, the usable part of the page `index`.
 fn collect_links(index: PageIndex, page: &[u8], links: &mut Vec<Link>) -> Option<()> {
-    let page = BtreePage::parse(index, page).filter(BtreePage::is_table)?;
+    let page = BtreePage::parse(index, page)?;
     links.extend(page.read_right_child_number().map(Link::Tree));
     for cell in page.iterate_cells() {
         let cell = cell?;

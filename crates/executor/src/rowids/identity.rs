@@ -49,10 +49,10 @@ impl RowIdentities {
 
     /// Returns whether no table without a primary key has been rewritten as a whole.
     pub fn keeps_hidden_rowids(&self, schema: &Schema) -> bool {
-        let tables = schema.tables_by_root.values();
+        let tables = schema.iterate_hidden_rowid_tables();
         // Such a rewrite covers every rowid, also one that no row has.
         tables
-            .filter(|table| table.key_column_count == 0 && table.rowid_alias.is_none())
+            .filter(|table| table.key_column_count == 0)
             .all(|table| self.fates.get_fate(&table.name, i64::MIN) == RowFate::Kept)
     }
 }

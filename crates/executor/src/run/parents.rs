@@ -75,8 +75,7 @@ impl ParentRowids {
         let tracker = session.tracker.borrow();
         self.direct_rows.iter().find_map(|(root_page, rowid)| {
             schema
-                .tables_by_root
-                .get(root_page)
+                .find_table_by_root(*root_page)
                 .filter(|table| tracker.get_fate(&table.name, *rowid) != RowFate::Kept)
         })
     }
@@ -151,7 +150,7 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
     let expected_parents = step.expected.map_or(&[][..], |expected| expected.parents.as_slice());
     let mut parents = Vec::new();
     for (&(tag, root_page), rowids) in &found.rowids {
-        let Some(table) = schema.tables_by_root.get(&root_page) else { continue };
+        let Some(table) = schema.find_table_by_root(root_page) else { continue };
         // One column can reference several tables.
         let candidates = expected_parents.iter().filter(|parent| parent.reference.0 == tag);
         let expected = candidates.max_by_key(|parent| parent.table == table.name);

@@ -199,7 +199,7 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
         let mut target = Target::OrdinaryTable;
         if let Some(((_, name), schema)) = accesses.target.as_ref().zip(step.schema.as_ref())
             && step.prepared.is_write
-            && !schema.tables_by_storage.get(name).is_some_and(|table| table.is_ordinary())
+            && !schema.find_table(name).is_some_and(|table| table.is_ordinary())
         {
             recorder.mark_incomplete();
             let is_view = schema.views.contains(name);
@@ -242,9 +242,9 @@ fn run_tracked_statement<'a>(
     let changed_row_count = if is_row_write { counters.changes as u64 } else { 0 };
     // The changes of an INSTEAD OF trigger are not counted.
     let has_changed_view = || {
-        let mut views = step.schema.iter().flat_map(|schema| &schema.views);
+        let is_view = |name| step.schema.as_ref().is_some_and(|schema| schema.views.contains(name));
         (session.tracker.borrow().statement.iter()).any(|it| it.has_changed_row)
-            && views.any(|view| prepared.accesses.written_tables.contains(view))
+            && prepared.accesses.written_tables.iter().any(is_view)
     };
     let has_matched_row = changed_row_count > 0 || has_changed_view();
     record_spatial_changes(session, step, spatial_rows)?;

@@ -74,8 +74,7 @@ fn scan_table(
 /// if it cannot be read. VACUUM may change those rowids (<https://sqlite.org/lang_vacuum.html>).
 fn digest_hidden_rowids(session: &mut Session) -> Result<BTreeMap<String, Option<u64>>> {
     let (schema, mut digests) = (session.load_schema()?, BTreeMap::new());
-    let tables = schema.tables_by_storage.values();
-    let tables = tables.filter(|table| table.has_rowid && table.rowid_alias.is_none());
+    let tables = schema.iterate_hidden_rowid_tables();
     for (name, table) in BTreeMap::from_iter(tables.map(|table| (table.name.clone(), table))) {
         let mut digest = 0;
         let is_read = scan_table(session, table, usize::MAX, |row| {
@@ -101,7 +100,7 @@ fn read_dropped_rowids(
         return Ok(tables);
     }
     for name in &accesses.discarded_tables {
-        let table = step.schema.as_ref().and_then(|schema| schema.tables_by_storage.get(name));
+        let table = step.schema.as_ref().and_then(|schema| schema.find_table(name));
         let mut rowids = RowidSet::default();
         let add_row = |row: &[ValueRef<'_>]| {
             row[0].convert_to_rowid().into_iter().for_each(|rowid| rowids.insert(rowid));

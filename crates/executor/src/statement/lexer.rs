@@ -68,6 +68,26 @@ impl Verb {
     }
 }
 
+/// Returns whether `sql` is a query, a write of rows, or transaction control.
+pub fn is_row_statement(sql: &str) -> bool {
+    const KEYWORDS: [&str; 13] = [
+        "SELECT",
+        "VALUES",
+        "WITH",
+        "INSERT",
+        "REPLACE",
+        "UPDATE",
+        "DELETE",
+        "BEGIN",
+        "COMMIT",
+        "END",
+        "ROLLBACK",
+        "SAVEPOINT",
+        "RELEASE",
+    ];
+    tokenize(sql).next().is_some_and(|first| KEYWORDS.iter().any(|word| first.is_keyword(word)))
+}
+
 /// Returns whether `sql` has a SELECT outside all parentheses.
 pub fn has_outer_select(sql: &str) -> bool {
     let mut depth = 0;

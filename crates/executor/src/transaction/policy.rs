@@ -57,8 +57,7 @@ impl Transaction {
             );
         }
         // Its columns cannot be looked up by the converted name.
-        let mut tables =
-            accesses.written_tables.iter().filter_map(|it| schema.tables_by_storage.get(it));
+        let mut tables = accesses.written_tables.iter().filter_map(|it| schema.find_table(it));
         if !self.is_local
             && let Some(table) = tables.find(|it| it.columns.is_empty() && it.rowid_alias.is_none())
         {

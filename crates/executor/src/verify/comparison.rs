@@ -49,7 +49,7 @@ impl Comparison {
     pub fn new(step: &Step<'_>, schema: &Schema, keeps_large_samples: bool) -> Self {
         let Step { expected, keeps_samples, .. } = *step;
         let is_changed = |recorded: &&TableExpectation| {
-            schema.tables_by_storage.get(&recorded.table).is_none_or(|table| {
+            schema.find_table(&recorded.table).is_none_or(|table| {
                 !table.columns.iter().map(|column| &column.tag).eq(&recorded.columns)
             })
         };

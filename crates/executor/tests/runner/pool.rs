@@ -21,17 +21,18 @@ fn create_volumes(sql: &str) -> [Volume; 2] {
 #[test]
 fn connection_is_shared_between_equal_schemas_and_keeps_no_data() {
     let (pool, [first, second]) = (ConnectionPool::new(), create_volumes(SCHEMA));
-    let mut connection =
-        pool.acquire_connection(VolumeId::default(), first.source.clone()).unwrap();
+    let mut pooled = pool.acquire_connection(VolumeId::default(), first.source.clone()).unwrap();
+    let connection = pooled.open_dedicated_connection().unwrap();
     let insert = create_script("INSERT INTO job (name) VALUES ('kept')");
     let changes = connection.run_script(&insert, &RunOptions::default()).unwrap().changes;
     connection.keep_changes(changes.unwrap()).unwrap();
     connection.begin_transaction(&insert, &RunOptions::default()).unwrap();
-    drop(connection);
-    let sql = "SELECT name, last_insert_rowid(), changes() FROM job";
+    drop(pooled);
+    // The pragma selects that connection again.
+    let sql = "PRAGMA user_version; SELECT name, last_insert_rowid(), changes() FROM job";
     for (volume, expected) in [(&first, "'a'|0|0"), (&second, "'b'|0|0"), (&first, "'a'|0|0")] {
         assert_eq!(query_pooled(&pool, volume, sql).unwrap(), expected);
-        assert_eq!(pool.count_idle_connections(), 1);
+        assert_eq!(pool.count_idle_connections(), 2, "one connection and one catalog");
     }
     // The same snapshot is read from the source again, which a prefetch relies on.
     first.source.inject_read_error(1, error!(NotResident, "page 1"));
@@ -57,13 +58,14 @@ fn connection_is_not_shared_between_different_schemas() {
 #[test]
 fn connection_with_state_of_its_volume_is_closed() {
     let cases = [
-        (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts4(body);"), "SELECT * FROM text"),
-        (SCHEMA.to_owned(), "ALTER TABLE job ADD COLUMN added"),
+        (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts4(body);"), "SELECT * FROM text", 0),
+        // The catalog of the old schema remains.
+        (SCHEMA.to_owned(), "ALTER TABLE job ADD COLUMN added", 1),
     ];
-    for (schema, sql) in cases {
+    for (schema, sql, expected_count) in cases {
         let pool = ConnectionPool::new();
         query_pooled(&pool, &create_volumes(&schema)[0], sql).unwrap();
-        assert_eq!(pool.count_idle_connections(), 0, "{schema} {sql}");
+        assert_eq!(pool.count_idle_connections(), expected_count, "{schema} {sql}");
     }
 }
 
@@ -156,8 +158,9 @@ fn discarded_changes_leave_the_page_cache_and_trace_the_same_pages() {
 }
 
 #[test]
-fn connection_is_reused_only_within_its_volume_and_without_an_error() {
-    let (pool, volume) = (ConnectionPool::new(), Volume::create(SCHEMA));
+fn dedicated_connection_is_reused_only_within_its_volume_and_without_an_error() {
+    let volume = Volume::create("CREATE VIRTUAL TABLE text USING fts5(body)");
+    let pool = ConnectionPool::new();
     for (id, sql, expected_count) in
         [(1, "SELECT 1", 1), (2, "SELECT 1", 2), (1, "SELECT 1", 2), (1, "SELECT absent", 1)]
     {

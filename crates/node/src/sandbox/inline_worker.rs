@@ -27,8 +27,8 @@ use super::{
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// A worker keeps this many connections with their page caches.
 const MAX_KEPT_CONNECTION_COUNT: usize = 16;
-/// A worker keeps this many further connections, with only their schemas and statements.
-pub const IDLE_CONNECTION_COUNT: usize = 64;
+/// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
+pub const IDLE_CONNECTION_COUNT: usize = 1024;
 const MAX_REPLY_BYTES: usize = 8 << 20;
 
 /// Names a worker's connection as one run has left it. The worker may keep it until this is dropped.

@@ -71,7 +71,9 @@ pub fn run_on_connection(
     job: &Job<'_>,
 ) -> Result<Execution> {
     match job.is_pinned {
-        true => connection.trace_pinned_script(&job.script, &job.options),
+        true => {
+            connection.open_dedicated_connection()?.trace_pinned_script(&job.script, &job.options)
+        }
         false => connection.run_script(&job.script, &job.options),
     }
 }

@@ -1,11 +1,10 @@
 //! Derives the [`ScriptAccesses`] of a write by compiling it, which needs only the schema's pages.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use lazypage_core::script::tokens::tokenize;
-use lazypage_core::script::{
-    Script, ScriptAccesses, Setting, TableAccess, TablePart, Value, hash_name,
-};
+use lazypage_core::script::{Script, ScriptAccesses, Setting, TableAccess, TablePart, hash_name};
 use lazypage_core::{Result, TableAction};
 use lazypage_sqlite_format::unquote_token;
 use lazypage_vfs::PageSource;
@@ -33,7 +32,7 @@ pub fn may_change_schema(script: &Script) -> bool {
 
 /// Returns the part of `table` that a read or an assignment of `column` concerns.
 fn find_part(schema: &Schema, table: &str, column: &str, is_assigned: bool) -> TablePart {
-    let Some(table) = schema.tables_by_storage.get(table).filter(|it| it.is_ordinary()) else {
+    let Some(table) = schema.find_table(table).filter(|it| it.is_ordinary()) else {
         return TablePart::All;
     };
     let is_rowid = ["", "ROWID"].contains(&column) || table.rowid_alias.as_deref() == Some(column);
@@ -50,16 +49,6 @@ fn find_part(schema: &Schema, table: &str, column: &str, is_assigned: bool) -> T
 /// Returns whether `sql` may compare columns that SQLite does not report as read.
 fn has_implicit_join_columns(sql: &str) -> bool {
     tokenize(sql).any(|token| token.is_keyword("USING") || token.is_keyword("NATURAL"))
-}
-
-/// Returns the table and the SQL of each definition that matches the SQL `condition`.
-fn list_definitions(session: &Session, condition: &'static str) -> Result<Vec<(String, String)>> {
-    let query = format!("SELECT tbl_name, sql FROM main.sqlite_schema WHERE {condition}");
-    let convert_row = |row: Vec<Value>| match <[Value; 2]>::try_from(row) {
-        Ok([Value::Text(table), Value::Text(sql)]) => Some((table, sql)),
-        _ => None,
-    };
-    Ok(session.handle.query_rows(&query)?.into_iter().filter_map(convert_row).collect())
 }
 
 /// Returns what an assignment of `column` writes through the constraints in `definition`. All columns
@@ -81,12 +70,11 @@ fn collect_accesses<'a>(
 ) -> Result<Option<[BTreeSet<TableAccess>; 2]>> {
     let schema = session.load_schema()?;
     let hash_table = |name: &str| {
-        let shadow = schema.tables_by_storage.get(name).or(schema.spatial_tables.get(name));
+        let shadow = schema.find_table(name).or(schema.spatial_tables.get(name));
         hash_name(shadow.map_or(name, |table| &table.owner))
     };
     let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
-    let mut constraints = None;
-    let virtual_tables = list_definitions(session, "type = 'table' AND rootpage = 0")?;
+    let virtual_tables = session.list_definitions("type = 'table' AND rootpage = 0")?;
     // Such a table changes with others, although SQLite reports no write of it.
     let is_derived_table = |name: &str| {
         let is_derived = |name: &str| DERIVED_TABLES.iter().any(|it| it.eq_ignore_ascii_case(name));
@@ -101,9 +89,8 @@ fn collect_accesses<'a>(
         let prepared = session.prepare_statement(sql)?;
         let accesses = &prepared.accesses;
         let programs = match accesses.contexts.is_empty() {
-            true => Vec::new(),
-            false => list_definitions(
-                session,
+            true => Rc::default(),
+            false => session.list_definitions(
                 "type IN ('view', 'trigger') AND (sql LIKE '%natural%' OR sql LIKE '%using%')",
             )?,
         };
@@ -115,7 +102,7 @@ fn collect_accesses<'a>(
         // Without triggers and views, only a foreign key reads a table that the SQL does not name.
         let target = accesses.target.as_ref().filter(|_| accesses.contexts.is_empty());
         let is_parent_lookup = |table: &str| {
-            let child = target.and_then(|(_, name)| schema.tables_by_storage.get(name));
+            let child = target.and_then(|(_, name)| schema.find_table(name));
             let mut references = child.iter().flat_map(|child| &child.references);
             references.any(|reference| reference.parent_name.eq_ignore_ascii_case(table))
                 && !table.contains(['"', '\'', '`'])
@@ -146,11 +133,7 @@ fn collect_accesses<'a>(
         let full_text_tables =
             accesses.written_tables.iter().filter_map(|it| schema.full_text_tables.get(it));
         for content_name in full_text_tables.filter_map(|it| it.content_name.as_ref()) {
-            let mut tables = schema.tables_by_storage.iter().filter(|(_, it)| it.is_ordinary());
-            let Some((name, _)) = tables.find(|(it, _)| it.eq_ignore_ascii_case(content_name))
-            else {
-                return Ok(None);
-            };
+            let Some(name) = schema.find_ordinary_name(content_name) else { return Ok(None) };
             read.insert((hash_table(name), TablePart::All));
         }
         let may_replace = tokenize(sql)
@@ -159,13 +142,8 @@ fn collect_accesses<'a>(
         for (table, columns) in &accesses.assigned_columns {
             let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
             let parts = parts.chain(may_replace.then_some(TablePart::All));
-            let constraints = match &mut constraints {
-                Some(constraints) => constraints,
-                slot => slot.insert(list_definitions(
-                    session,
-                    "type = 'table' OR (type = 'index' AND sql LIKE '%unique%')",
-                )?),
-            };
+            let constraints = session
+                .list_definitions("type = 'table' OR (type = 'index' AND sql LIKE '%unique%')")?;
             let definitions = constraints.iter().filter(|it| it.0.eq_ignore_ascii_case(table));
             let parts = parts.chain(definitions.flat_map(|(_, definition)| {
                 columns.iter().filter_map(|column| find_constrained_part(definition, column))
@@ -185,7 +163,7 @@ fn collect_accesses<'a>(
 fn reads_only_keys(session: &mut Session, sql: &str) -> Result<bool> {
     let (schema, prepared) = (session.load_schema()?, session.prepare_statement(sql)?);
     let is_key = |(table, column): &(String, String)| {
-        let table = schema.tables_by_storage.get(table).filter(|table| table.is_ordinary());
+        let table = schema.find_table(table).filter(|table| table.is_ordinary());
         table.is_some_and(|table| {
             find_part(&schema, &table.name, column, false) == TablePart::Rows
                 || table.columns.iter().any(|each| each.name == *column && each.is_primary_key)
@@ -197,13 +175,14 @@ fn reads_only_keys(session: &mut Session, sql: &str) -> Result<bool> {
     let accesses = &prepared.accesses;
     let is_delete = matches!(accesses.target, Some((TableAction::Delete, _)));
     let source_count = tokenize(sql).filter(|token| token.is_keyword("FROM")).count();
-    let mut definitions = list_definitions(session, "type = 'table'")?;
-    definitions.retain(|(table, _)| accesses.written_tables.contains(table));
+    let definitions = session.list_definitions("type = 'table'")?;
+    let mut definitions =
+        definitions.iter().filter(|(table, _)| accesses.written_tables.contains(table));
     Ok(accesses.contexts.is_empty()
         && source_count == usize::from(is_delete)
         && accesses.read_columns.iter().all(is_key)
         && !has_conflict_clause(sql)
-        && !definitions.iter().any(|(_, sql)| has_conflict_clause(sql)))
+        && !definitions.any(|(_, sql)| has_conflict_clause(sql)))
 }
 
 impl<S: PageSource + 'static> Connection<S> {

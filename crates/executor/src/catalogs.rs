@@ -1,0 +1,212 @@
+//! The schemas of the volumes that one connection serves (`journal/decisions/shared-schemas.md`).
+//!
+//! Volumes share a parsed table if its rows in `sqlite_schema` are equal, byte for byte. They share a
+//! catalog, with its compiled statements, if all their tables and statistics are equal. So whatever a
+//! volume gets from the cache follows from its own pages. The fast digests of pages, which can be made
+//! to collide, are compared only within one volume.
+
+mod tables;
+
+use std::collections::{BTreeSet, HashMap};
+use std::rc::Rc;
+
+use lazypage_core::{Result, VolumeId};
+use lazypage_patched_sqlite::allocator::replace_allowance;
+use lazypage_patched_sqlite::shared_schema::Catalog;
+
+use self::tables::{SharedTable, TableCache, create_schema, read_table_rows};
+use crate::session::{SchemaCaches, Session};
+
+/// Beyond this many volumes, the cache forgets which catalog each one has.
+const MAX_VOLUME_COUNT: usize = 1 << 14;
+/// SQLite may allocate at least this much for a catalog, which is not charged to the transaction.
+const MIN_LOADING_BYTES: i64 = 12 << 20;
+
+/// A cryptographic hash of a catalog's tables and statistics.
+type CatalogKey = [u8; 32];
+
+struct CachedCatalog {
+    /// The session has them while the catalog is active. Declared first, since they point into it.
+    caches: SchemaCaches,
+    catalog: Catalog,
+    tables: Vec<Rc<SharedTable>>,
+    /// Its key in [`CatalogCache::keys_by_run`].
+    last_run_id: u64,
+}
+
+/// The snapshot that the connection is about to read.
+#[derive(Clone, Copy)]
+pub struct SchemaSource {
+    pub volume_id: VolumeId,
+    /// Of the pages of `sqlite_schema`.
+    pub schema_digest: u64,
+    pub page_count: u32,
+}
+
+/// The catalog of the snapshot that a volume had last.
+#[derive(Clone, Copy)]
+struct VolumeEntry {
+    schema_digest: u64,
+    /// The root page of `sqlite_stat1`, and the digest of its pages.
+    statistics: Option<(u32, u64)>,
+    highest_root_page: u32,
+    /// `None` if the schema cannot be shared.
+    key: Option<CatalogKey>,
+}
+
+#[derive(Default)]
+pub struct CatalogCache {
+    catalogs: HashMap<CatalogKey, CachedCatalog>,
+    keys_by_run: BTreeSet<(u64, CatalogKey)>,
+    active_key: Option<CatalogKey>,
+    volumes: HashMap<VolumeId, VolumeEntry>,
+    tables: TableCache,
+}
+
+impl CatalogCache {
+    pub fn count_catalogs(&self) -> usize {
+        self.catalogs.len()
+    }
+
+    /// Returns the last run of the least recently used catalog.
+    pub fn find_oldest_run_id(&self) -> Option<u64> {
+        self.keys_by_run.first().map(|(run_id, _)| *run_id)
+    }
+
+    /// Drops the least recently used catalog, and the tables that only it has.
+    pub fn evict_catalog(&mut self, session: &mut Session) {
+        let Some((_, key)) = self.keys_by_run.pop_first() else { return };
+        if self.active_key == Some(key) {
+            self.deactivate_catalog(session);
+        }
+        let evicted = self.catalogs.remove(&key).expect("each listed key has a catalog");
+        drop((evicted.caches, evicted.catalog));
+        self.tables.release_tables(evicted.tables);
+    }
+
+    /// Marks the active catalog as used by `run_id`. Returns false if there is none.
+    pub fn touch_active_catalog(&mut self, run_id: u64) -> bool {
+        let Some(key) = self.active_key else { return false };
+        let cached = self.catalogs.get_mut(&key).expect("the active catalog is cached");
+        self.keys_by_run.remove(&(std::mem::replace(&mut cached.last_run_id, run_id), key));
+        self.keys_by_run.insert((run_id, key));
+        true
+    }
+
+    /// Activates the catalog of `source`, and gives `session` its caches. Returns false if the schema
+    /// cannot be shared. `compute_tree_digest` reads and hashes the b-tree at a root page.
+    pub fn select_catalog(
+        &mut self,
+        session: &mut Session,
+        source: SchemaSource,
+        run_id: u64,
+        mut compute_tree_digest: impl FnMut(u32) -> Result<u64>,
+    ) -> Result<bool> {
+        let mut known = self.volumes.get(&source.volume_id).copied().filter(|entry| {
+            entry.schema_digest == source.schema_digest
+                && entry.key.is_none_or(|key| self.catalogs.contains_key(&key))
+        });
+        if let Some((root_page, digest)) = known.and_then(|entry| entry.statistics)
+            && compute_tree_digest(root_page)? != digest
+        {
+            known = None;
+        }
+        let entry = match known {
+            Some(entry) => entry,
+            None => self.add_volume(session, source, compute_tree_digest)?,
+        };
+        let Some(key) = entry.key.filter(|_| entry.highest_root_page <= source.page_count) else {
+            return Ok(false);
+        };
+        if self.active_key != Some(key) {
+            self.deactivate_catalog(session);
+            let cached = self.catalogs.get_mut(&key).expect("the entry's catalog is cached");
+            // SAFETY: this connection has created it, and the session gets only its statements.
+            unsafe { session.handle.activate_catalog(&cached.catalog) }?;
+            session.caches = std::mem::take(&mut cached.caches);
+            self.active_key = Some(key);
+        }
+        Ok(self.touch_active_catalog(run_id))
+    }
+
+    /// Takes the active catalog's caches from `session`.
+    fn deactivate_catalog(&mut self, session: &mut Session) {
+        let caches = std::mem::take(&mut session.caches);
+        if let Some(cached) = self.active_key.take().and_then(|key| self.catalogs.get_mut(&key)) {
+            cached.caches = caches;
+        }
+    }
+
+    fn add_volume(
+        &mut self,
+        session: &mut Session,
+        source: SchemaSource,
+        mut compute_tree_digest: impl FnMut(u32) -> Result<u64>,
+    ) -> Result<VolumeEntry> {
+        self.deactivate_catalog(session);
+        let allowance = replace_allowance(0);
+        replace_allowance(allowance.max(MIN_LOADING_BYTES));
+        let result = self.load_catalog(session);
+        replace_allowance(allowance);
+        let mut entry = VolumeEntry {
+            schema_digest: source.schema_digest,
+            statistics: None,
+            highest_root_page: 0,
+            key: None,
+        };
+        match result {
+            Ok(Some((key, highest_root_page))) => {
+                if let Some(root_page) = session.handle.find_statistics_root() {
+                    entry.statistics = Some((root_page, compute_tree_digest(root_page)?));
+                }
+                (entry.key, entry.highest_root_page) = (Some(key), highest_root_page);
+            }
+            Err(error) if error.sqlite_code.is_none() => return Err(error),
+            // The volume's own connection reports the error of a malformed schema.
+            Ok(None) | Err(_) => {}
+        }
+        if self.volumes.len() >= MAX_VOLUME_COUNT {
+            self.volumes.clear();
+        }
+        self.volumes.insert(source.volume_id, entry);
+        Ok(entry)
+    }
+
+    /// Caches the catalog of the current snapshot, and leaves SQLite with its tables. Returns its key
+    /// and its highest root page.
+    fn load_catalog(&mut self, session: &Session) -> Result<Option<(CatalogKey, u32)>> {
+        let Some((table_rows, highest_root_page)) = read_table_rows(session)? else {
+            return Ok(None);
+        };
+        let mut tables = Vec::with_capacity(table_rows.len());
+        let load = || {
+            for rows in table_rows {
+                tables.push(self.tables.parse_table(session, rows)?);
+            }
+            let parsed_tables = tables.iter().map(|table| table.parsed.clone()).collect();
+            // SAFETY: each table has another name, and the session has no statement.
+            let catalog = unsafe { session.handle.create_catalog(parsed_tables) }?;
+            Ok((create_schema(session, &tables)?, catalog))
+        };
+        let (schema, catalog) = match { load }() {
+            Ok(loaded) => loaded,
+            Err(error) => {
+                self.tables.keep_unfinished_tables(tables);
+                return Err(error);
+            }
+        };
+        let mut hasher = blake3::Hasher::new();
+        let ids = Vec::from_iter(tables.iter().map(|table| table.id.to_le_bytes()));
+        hasher.update(&ids.len().to_le_bytes()).update(ids.as_flattened());
+        let key = hasher.update(catalog.get_statistics()).finalize().into();
+        if let Some(cached) = self.catalogs.get(&key) {
+            // SAFETY: this connection has created it, and the session has no statement.
+            unsafe { session.handle.activate_catalog(&cached.catalog) }?;
+        } else {
+            let caches = SchemaCaches::new(schema);
+            self.catalogs.insert(key, CachedCatalog { caches, catalog, tables, last_run_id: 0 });
+            self.keys_by_run.insert((0, key));
+        }
+        Ok(Some((key, highest_root_page)))
+    }
+}
