@@ -87,6 +87,24 @@ export interface WriteResult extends Rows, Statistics {
   transactionId: string;
 }
 
+export interface StatementResult extends Rows {
+  /** The rows that the last statement has inserted, updated or deleted. */
+  changedRowCount: number;
+}
+
+/** One attempt of `Replica.transaction`. Its statements run in the order of the calls. */
+export interface Transaction {
+  /** The `transactionId` of its write, for example in `listOutbox` after an offline commit. */
+  id: string;
+  query(sql: string, parameters?: Parameters): Promise<StatementResult>;
+  execute(sql: string, parameters?: Parameters): Promise<StatementResult>;
+}
+
+export interface TransactionOptions extends Pick<QueueOptions, "basedOn"> {
+  /** By default as for `execute`. */
+  mode?: "strict" | "checked";
+}
+
 export interface Conflict {
   kind: string;
   statementIndex: number;
@@ -232,6 +250,12 @@ export interface Replica extends EventTarget {
   execute(sql: string | Script, parameters?: Parameters, options?: WriteOptions): Promise<WriteResult>;
   /** Like `execute`, but resolves once the write is durable on the device. A refusal stays in the outbox. */
   queue(sql: string | Script, parameters?: Parameters, options?: QueueOptions): Promise<WriteResult>;
+  /**
+   * Runs `callback` in a transaction and commits it, or rolls it back if `callback` throws. If another commit has come
+   * first, `callback` runs again on a newer snapshot, so it should have no other effects. A conflict of `basedOn` is
+   * thrown. Offline, the write is queued, and a later conflict stays in the outbox.
+   */
+  transaction<Result>(callback: (transaction: Transaction) => Result | Promise<Result>, options?: TransactionOptions): Promise<Result>;
   /** Keeps the pages of `sql` current and available offline. A handle's pins and unpins of one `name` run in call order. */
   pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
   unpinQuery(name: string): Promise<void>;

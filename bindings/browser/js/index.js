@@ -2,6 +2,7 @@
 
 import { OwnerChannel } from "./channel.js";
 import { LazypageError, NonUtf8Text, encodeJson } from "./encoding.js";
+import { runTransaction } from "./transaction.js";
 
 export { LazypageError, NonUtf8Text };
 
@@ -10,6 +11,7 @@ const OPEN_OPTIONS = [
   "cacheBytes", "timeoutMs", "callTimeoutMs", "userVersion", "pragmas",
 ];
 const WRITE_OPTIONS = ["mode", "basedOn", "transactionId", "background"];
+const WRITE_KINDS = ["write", "queue", "commit"];
 const CHECK_SETTINGS = Symbol();
 const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
@@ -36,6 +38,13 @@ function checkDefinedValues(resolution) {
   for (const [name, value] of Object.entries(resolution ?? {})) {
     if (value === undefined) throw new LazypageError({ error: "InvalidArgument", message: `the resolution of column ${name} is undefined` });
   }
+}
+
+function listReadTokens(options) {
+  if ("basedOn" in options && options.basedOn === undefined) {
+    throw new LazypageError({ error: "InvalidArgument", message: "basedOn is undefined; pass a read token, or [] for none" });
+  }
+  return "basedOn" in options ? [options.basedOn].flat() : [];
 }
 
 export async function openReplica(options) {
@@ -86,7 +95,7 @@ class Replica extends EventTarget {
   /** `kind` tells the owner how to schedule the call. */
   async #call(call, kind = "other") {
     const request = encodeJson({ ...call, ...this.#settings });
-    return this.#channel.sendCall({ request, kind, mayQueue: this.#mayQueue, transactionId: call.method === "write" ? call.transactionId : undefined });
+    return this.#channel.sendCall({ request, kind, mayQueue: this.#mayQueue, handle: call.handle, transactionId: WRITE_KINDS.includes(kind) ? call.transactionId : undefined });
   }
 
   /**
@@ -166,18 +175,26 @@ class Replica extends EventTarget {
 
   async #write(kind, source, options) {
     // The id makes it safe to send the call again, to the next owner.
-    const { mode, basedOn = [], retry = false, background = false, transactionId = crypto.randomUUID() } = options;
+    const { mode, retry = false, background = false, transactionId = crypto.randomUUID() } = options;
     checkString("transactionId", transactionId);
-    if ("basedOn" in options && options.basedOn === undefined) {
-      throw new LazypageError({ error: "InvalidArgument", message: "basedOn is undefined; pass a read token, or [] for none" });
-    }
-    const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, background, transactionId };
+    const call = { method: "write", source, mode, basedOn: listReadTokens(options), retry, background, transactionId };
     try {
       return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
     } catch (error) {
       error.transactionId ??= transactionId;
       throw error;
     }
+  }
+
+  async transaction(callback, options = {}) {
+    checkOptions(options, ["mode", "basedOn"]);
+    return runTransaction(callback, { mode: options.mode, basedOn: listReadTokens(options) }, {
+      sendCall: (call, kind) => this.#call(call, kind),
+      createSource: (sql, parameters) => {
+        checkString("sql", sql);
+        return createSource(sql, parameters);
+      },
+    });
   }
 
   async pinQuery(name, sql, parameters = []) {

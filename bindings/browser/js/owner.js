@@ -20,6 +20,8 @@ export class Owner {
   #scheduler = new Scheduler();
   #writeQueue = new WriteQueue(() => this.#reportStatus());
   #callers = new Callers();
+  /** Aborting one closes its transaction. By handle. */
+  #transactionWatches = new Map();
   #lastStatus;
   #statusTimer;
   #heartbeatTimer;
@@ -92,7 +94,7 @@ export class Owner {
       if (!this.#isOpen) return;
       this.#callers.sendReply(tabId, { epoch, callId, ...reply });
       this.#reportStatus();
-      if (kind === "write") this.#scheduler.runCall('{"method":"finishWrites"}');
+      if (kind === "write" || kind === "commit") this.#scheduler.runCall('{"method":"finishWrites"}');
       if (kind === "queue" || kind === "edit") this.#scheduler.uploadIfSubscribed();
     } catch (error) {
       this.#callers.sendReply(tabId, { epoch, callId, error: formatError("Internal", String(error)) });
@@ -104,7 +106,12 @@ export class Owner {
 
   async #runCall(message) {
     const { kind, request, firstSentAtMs } = message;
-    if (kind === "write" || kind === "queue") return this.#runWrite(message);
+    if (kind === "write" || kind === "queue" || kind === "commit") return this.#runWrite(message);
+    if (kind === "begin") return this.#beginAttempt(message);
+    if (kind === "close") {
+      this.#transactionWatches.get(message.handle)?.abort();
+      return { result: "null" };
+    }
     if (kind === "read") return this.#scheduler.runRead(request);
     if (kind === "snapshotWait") return this.#scheduler.runSnapshotWait(request);
     if (kind === "status") return { result: JSON.stringify(this.#getStatus()) };
@@ -114,6 +121,21 @@ export class Owner {
     // These are the errors of a resolution, retry or discard that has been applied already.
     if (error !== "Conflict" && error !== "InvalidArgument") return reply;
     return { error: formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`) };
+  }
+
+  /** A tab that closes or freezes rolls its transaction back. */
+  async #beginAttempt({ tabId, handle, request }) {
+    if (!this.#transactionWatches.has(handle)) {
+      const watch = this.#callers.watchTab(tabId);
+      this.#transactionWatches.set(handle, watch);
+      watch.signal.addEventListener("abort", () => {
+        this.#transactionWatches.delete(handle);
+        this.#scheduler.runCall(JSON.stringify({ method: "closeTransaction", handle }));
+      });
+    }
+    await this.#writeQueue.waitForStoredWrites();
+    if (this.#transactionWatches.has(handle)) return this.#scheduler.runCall(request);
+    return { error: formatError("Unavailable", "the tab was frozen before its transaction began") };
   }
 
   async #runWrite(message) {

@@ -62,6 +62,11 @@ export class WriteQueue {
     this.#isStopped = true;
   }
 
+  /** Resolves once every write so far is in the outbox or has failed. */
+  async waitForStoredWrites() {
+    await this.#lastWrite;
+  }
+
   /** Returns whether the write of the call `message` may be in the outbox, or applied, without this call. */
   mayBeStored(message) {
     return this.#startedWrites.isStarted(message) || hasEngineWrite(String(message.transactionId));
@@ -90,8 +95,10 @@ export class WriteQueue {
     if (this.#unrecoveredRequests.length > 0) return this.#describeFailure(message, "an earlier write waits for storage space");
     if (this.#startedWrites.isStarted(message)) return startCall(extendRequest(message.request, { isResent: true }), caller).reply;
     let reply;
+    // The waiting writes wait for the transaction that this call commits.
+    const startWrite = () => (message.kind === "commit" ? startCall(message.request, caller).reply : this.#startWrite(message.request, caller));
     try {
-      this.#startedWrites.recordStart(message, () => (reply = this.#startWrite(message.request, caller)));
+      this.#startedWrites.recordStart(message, () => (reply = startWrite()));
     } catch (cause) {
       reply ??= this.#describeFailure(message, cause);
     }

@@ -11,7 +11,8 @@ use serde_json::Value as Json;
 use crate::caller::Caller;
 use crate::coroutine::{wait_for_wakeup, wake_coroutines};
 use crate::source::Source;
-use crate::write::{Write, release_refusal, run_write};
+use crate::transaction;
+use crate::write::{Write, commit_attempt, parse_write_options, release_refusal, run_write};
 
 /// After this long, the subscribed tabs ask again, which shows that they are still open.
 const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +31,28 @@ enum Call {
         confirmed_only: bool,
     },
     Write(Write),
+    BeginAttempt {
+        handle: String,
+        mode: Option<String>,
+        based_on: Vec<String>,
+    },
+    RunStatements {
+        handle: String,
+        source: Source,
+    },
+    CommitAttempt {
+        handle: String,
+        transaction_id: String,
+        /// As for [`Write`].
+        #[serde(default)]
+        is_resent: bool,
+    },
+    FinishAttempt {
+        handle: String,
+    },
+    CloseTransaction {
+        handle: String,
+    },
     ReleaseRefusal {
         transaction_id: String,
     },
@@ -110,6 +133,18 @@ pub fn run_request(replica: &Replica, request: Request, caller: Caller) -> Resul
             Ok(json::convert_query_result(&replica.query_script(&source.into_script()?, options)?))
         }
         Call::Write(write) => run_write(replica, write, caller),
+        Call::BeginAttempt { handle, mode, based_on } => {
+            transaction::begin_attempt(replica, &handle, &parse_write_options(mode, based_on)?)
+        }
+        Call::RunStatements { handle, source } => transaction::run_statements(&handle, source),
+        Call::CommitAttempt { handle, transaction_id, is_resent } => {
+            commit_attempt(replica, &handle, transaction_id.parse()?, is_resent, caller)
+        }
+        Call::FinishAttempt { handle } => Ok(transaction::finish_attempt(&handle).into()),
+        Call::CloseTransaction { handle } => {
+            transaction::close_transaction(&handle);
+            Ok(Json::Null)
+        }
         Call::ReleaseRefusal { transaction_id } => {
             release_refusal(transaction_id.parse()?);
             Ok(Json::Null)

@@ -6,6 +6,7 @@ mod calls;
 mod coroutine;
 mod host;
 mod source;
+mod transaction;
 mod transport;
 mod write;
 
@@ -77,6 +78,7 @@ pub fn open_engine(settings: &str) -> Result<(), String> {
 #[wasm_bindgen(js_name = closeEngine)]
 pub fn close_engine() {
     calls::end_subscription();
+    transaction::close_all_transactions();
     write::release_all_refusals();
     ENGINE.lock().take();
 }

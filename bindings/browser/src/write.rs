@@ -1,4 +1,4 @@
-//! `execute` and `queue`.
+//! `execute`, `queue` and the commit of a `transaction`.
 //!
 //! Invariants:
 //! - A call runs its SQL in one owner at most. When it is sent again, it only finds its outcome.
@@ -18,6 +18,7 @@ use serde_json::Value as Json;
 
 use crate::caller::Caller;
 use crate::source::Source;
+use crate::transaction;
 
 /// The refused writes whose tabs are expected to send their calls again.
 static KEPT_REFUSALS: Mutex<BTreeMap<TransactionId, PendingWrite>> = Mutex::new(BTreeMap::new());
@@ -42,18 +43,23 @@ pub struct Write {
     is_recovered: bool,
 }
 
-pub fn run_write(replica: &Replica, write: Write, caller: Caller) -> Result<Json> {
-    let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
-    let mut options = WriteOptions {
-        transaction_id: Some(id),
-        mode: write.mode.as_deref().map(json::parse_write_mode).transpose()?,
-        retry: write.retry,
-        is_background: write.background,
-        ..Default::default()
-    };
-    for token in write.based_on {
+pub fn parse_write_options(mode: Option<String>, based_on: Vec<String>) -> Result<WriteOptions> {
+    let mode = mode.as_deref().map(json::parse_write_mode).transpose()?;
+    let mut options = WriteOptions { mode, ..Default::default() };
+    for token in based_on {
         options.based_on.get_or_insert_with(ReadToken::default).merge(token.parse()?);
     }
+    Ok(options)
+}
+
+pub fn run_write(replica: &Replica, write: Write, caller: Caller) -> Result<Json> {
+    let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
+    let options = WriteOptions {
+        transaction_id: Some(id),
+        retry: write.retry,
+        is_background: write.background,
+        ..parse_write_options(write.mode, write.based_on)?
+    };
     if write.is_recovered {
         return replica.recover_script(&script, &options, !write.is_queued).map(Json::from);
     }
@@ -61,6 +67,30 @@ pub fn run_write(replica: &Replica, write: Write, caller: Caller) -> Result<Json
     let call = WriteCall { replica, caller, id, script, options, is_queued: write.is_queued };
     let result = if is_resent { call.resume_write()? } else { call.start_write()? };
     Ok(json::convert_write_result(&WriteResult { transaction_id: Some(id), ..result }))
+}
+
+/// Commits the current attempt of the transaction `handle`, whose write has `id`.
+pub fn commit_attempt(
+    replica: &Replica,
+    handle: &str,
+    id: TransactionId,
+    is_resent: bool,
+    caller: Caller,
+) -> Result<Json> {
+    let (script, options) = Default::default();
+    let call = WriteCall { replica, caller, id, script, options, is_queued: false };
+    let result = match is_resent {
+        true => call.resume_write(),
+        false => transaction::submit_attempt(handle).and_then(|pending| {
+            caller.report_stored();
+            match replica.get_status().is_offline {
+                true => Ok(pending.get_local_result()),
+                false => call.wait_for_outcome(pending),
+            }
+        }),
+    };
+    let result = result.inspect_err(|error| transaction::record_failure(handle, error))?;
+    Ok(json::convert_write_result(&result))
 }
 
 /// Leaves the refused write `id` to any tab, since its own has not asked for it.

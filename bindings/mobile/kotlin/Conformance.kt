@@ -2,6 +2,7 @@
 
 import dev.lazypage.*
 import java.io.File
+import kotlin.concurrent.thread
 
 private const val VOLUME = "conformance"
 private const val LIST_JOBS = "SELECT id, status FROM job WHERE technician_id = ? ORDER BY id"
@@ -154,6 +155,32 @@ private fun checkConnection(client: Client) {
     assertFails(ErrorKind.SCHEMA_OUTDATED) { replica.setStatus(7, "done", WriteOptions(mode = WriteMode.CHECKED)) }
 }
 
+private fun checkContendedTransactions(client: Client) {
+    runCommand("volume", "create", "counters")
+    val replicas = List(4) { index -> client.openReplica("counters", "conformance-counter-$index") }
+    replicas[0].execute("CREATE TABLE counter (value); INSERT INTO counter VALUES (0)", listOf(), WriteOptions())
+    val increment = object : TransactionBody {
+        override fun runStatements(connection: Connection) {
+            val value = (connection.execute("SELECT value FROM counter").rows[0][0] as Value.Integer).v1
+            connection.execute("UPDATE counter SET value = ?", listOf(Value.Integer(value + 1)))
+        }
+    }
+    val threads = replicas.mapIndexed { index, replica ->
+        val connection = replica.createConnection(if (index % 2 == 0) WriteMode.STRICT else WriteMode.CHECKED)
+        thread { repeat(5) { connection.runTransaction(increment) } }
+    }
+    threads.forEach(Thread::join)
+
+    val failure = object : TransactionBody {
+        override fun runStatements(connection: Connection) {
+            increment.runStatements(connection)
+            error("the application rolls back")
+        }
+    }
+    assertFails(ErrorKind.INTERNAL) { replicas[0].createConnection().runTransaction(failure) }
+    assertEqual(replicas[0].syncAndQuery("SELECT value FROM counter").result.rows, listOf(listOf(Value.Integer(20))))
+}
+
 private fun createToken(lifetime: String): String {
     val output = runCommand("token", "create", "--volume", VOLUME, "--access", "read", "--expires", lifetime)
     return Regex(""""token":"(.*?)"""").find(output)!!.groupValues[1]
@@ -178,6 +205,7 @@ fun main() {
     runScenario(Client(config))
     checkTokenRefresh(config)
     checkConnection(Client(config))
+    checkContendedTransactions(Client(config))
     // The example of docs/reference/mobile.md, which the build extracts.
     runWakeCycle(config, "example-replica")
     println("Kotlin conformance passed")

@@ -1,6 +1,8 @@
 //! Transactions of several calls, and settings that outlast a call.
 
-use lazypage_client::{self as client, Parameters, Value};
+use std::sync::Arc;
+
+use lazypage_client::{self as client, Parameters, Value, run_shared_transaction};
 use parking_lot::Mutex;
 
 use crate::{Result, WriteResult};
@@ -25,6 +27,12 @@ pub struct StatementResult {
     pub is_truncated: bool,
 }
 
+/// The statements of a transaction that may run several times, and so should have no other effects.
+#[uniffi::export(with_foreign)]
+pub trait TransactionBody: Send + Sync {
+    fn run_statements(&self, connection: Arc<Connection>) -> Result<()>;
+}
+
 #[uniffi::export]
 impl Connection {
     /// Runs one statement, which may also be transaction control or a pragma.
@@ -45,6 +53,20 @@ impl Connection {
     /// Runs each statement of `sql` as `execute` does, until one fails.
     pub fn execute_batch(&self, sql: &str) -> Result<()> {
         Ok(self.0.lock().execute_batch(sql)?)
+    }
+
+    /// Runs `body` in a transaction and commits it, and repeats both on a newer snapshot if another
+    /// commit has come first. An exception rolls back. Returns nothing if `body` has committed itself.
+    /// Offline, the write is queued, and a later conflict stays in the outbox.
+    pub fn run_transaction(
+        self: Arc<Self>,
+        body: Arc<dyn TransactionBody>,
+    ) -> Result<Option<WriteResult>> {
+        let ((), commit) = run_shared_transaction(
+            |call| Ok(call(&mut self.0.lock())?),
+            || body.run_statements(self.clone()),
+        )?;
+        Ok(commit.map(Into::into))
     }
 
     pub fn is_in_transaction(&self) -> bool {

@@ -128,7 +128,7 @@ impl From<client::Error> for LazypageError {
     }
 }
 
-/// Any exception of a `TokenProvider` becomes an error instead of a panic.
+/// Any exception of a callback becomes an error instead of a panic.
 impl From<uniffi::UnexpectedUniFFICallbackError> for LazypageError {
     fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
         client::Error::new(ErrorKind::Internal, error.reason).into()

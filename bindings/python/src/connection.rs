@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lazypage_client::{
     Aggregate, Collation, ConnectionOptions, ConnectionSettings, Result, UserFunction, Value, json,
-    list_parameter_names,
+    list_parameter_names, run_shared_transaction,
 };
 use lazypage_core::error;
 use pyo3::{
@@ -139,6 +139,12 @@ impl Connection {
     fn commit(&self, py: Python<'_>) -> PyResult<Option<WriteResult>> {
         let result = self.run_call(py, lazypage_client::Connection::commit)?;
         result.map(|result| WriteResult::convert(py, result)).transpose()
+    }
+
+    fn run_transaction(&self, body: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
+        let (value, _) =
+            run_shared_transaction(|call| self.run_call(body.py(), call), || body.call0())?;
+        Ok(value.unbind())
     }
 
     fn list_assigned_numbers(&self, py: Python<'_>) -> PyResult<Vec<(String, i64, i64)>> {

@@ -39,5 +39,5 @@ def test_the_test_runner_uses_a_volume_of_its_own(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mode: str
 ) -> None:
     monkeypatch.chdir(tmp_path)
-    assert "Ran 7 tests" in run_django("test", "django_project", TEST_MODE=mode)
+    assert "Ran 8 tests" in run_django("test", "django_project", TEST_MODE=mode)
     assert list(tmp_path.iterdir()) == []

@@ -9,6 +9,7 @@ mod boundaries;
 mod counters;
 mod execution;
 mod read_set;
+mod runner;
 mod single_write;
 mod syntax;
 
@@ -21,6 +22,7 @@ use lazypage_core::{
 };
 use lazypage_executor::split_statements;
 use read_set::ReadSet;
+pub use runner::{ConnectionCall, run_shared_transaction};
 pub use syntax::{Parameters, list_parameter_names};
 use syntax::{StatementKind, classify_statement};
 
@@ -86,6 +88,8 @@ pub struct Connection {
     assigned_numbers: Vec<AssignedNumber>,
     /// The replica's data version at the last `PRAGMA data_version`, and that pragma's result.
     reported_data_version: (Option<u128>, i64),
+    /// The commits that have applied or queued a write, or may have.
+    write_count: u64,
 }
 
 #[derive(Default)]
@@ -116,6 +120,8 @@ struct Transaction {
 enum Opening {
     Begin,
     Savepoint,
+    /// [`run_shared_transaction`], whose body may still run its own BEGIN.
+    Runner,
 }
 
 #[derive(Default)]
@@ -143,6 +149,7 @@ impl Connection {
             auto_vacuum_pragma: None,
             assigned_numbers: Vec::new(),
             reported_data_version: (None, 0),
+            write_count: 0,
         }
     }
 
@@ -199,6 +206,15 @@ impl Connection {
 
     /// Ends the transaction, also if that fails. Returns `None` if it has not written.
     pub fn commit(&mut self) -> Result<Option<WriteResult>> {
+        let result = self.commit_transaction();
+        self.write_count += u64::from(match &result {
+            Ok(commit) => commit.is_some(),
+            Err(error) => error.is_queued || error.kind == ErrorKind::OutcomeUnknown,
+        });
+        result
+    }
+
+    fn commit_transaction(&mut self) -> Result<Option<WriteResult>> {
         let transaction = std::mem::take(&mut self.transaction);
         self.assigned_numbers.clear();
         let result = match transaction.phase {
@@ -273,7 +289,7 @@ impl Connection {
             _ if matches!(self.transaction.phase, Phase::Failed) => {
                 bail!(InvalidArgument, "the transaction has failed; end it with ROLLBACK")
             }
-            Begin { .. } if self.transaction.opening.is_some() => {
+            Begin { .. } if !matches!(self.transaction.opening, None | Some(Opening::Runner)) => {
                 bail!(SqlError, "cannot start a transaction within a transaction")
             }
             Begin { is_immediate } => {

@@ -14,6 +14,7 @@ mod sync;
 mod trailing;
 mod upload;
 mod watcher;
+mod writer;
 
 use std::{
     collections::HashMap,
@@ -25,7 +26,7 @@ use std::{
 
 use futures::StreamExt;
 use lazypage_core::{
-    Result, TransactionId, error,
+    Result, TransactionId,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -33,8 +34,8 @@ pub(crate) use lazypage_replica::Ticket;
 use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
 use parking_lot::{Mutex, MutexGuard};
 
-use self::signal::Signal;
-pub(crate) use self::{retry::Retry, watcher::Watcher};
+pub(crate) use self::{retry::Retry, watcher::Watcher, writer::WriterGuard};
+use self::{signal::Signal, writer::WriterLock};
 use crate::{Client, ReplicaOptions, view::View};
 
 pub(crate) struct Engine {
@@ -59,8 +60,7 @@ pub(crate) struct Shared {
     /// The replies to the device's calls.
     streams: Vec<(CallId, FrameStream)>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
-    /// A thread holds the [`WriterGuard`].
-    is_writing: bool,
+    writer_lock: WriterLock,
     /// Kept until a write uses it, so that a call that timed out does not lose its position.
     ticket_number: Option<u64>,
     /// The last strict retry could not have committed without a reservation.
@@ -81,19 +81,6 @@ impl DerefMut for Shared {
     }
 }
 
-/// Orders local writes: each is built on the view that the previous one left.
-pub(crate) struct WriterGuard(Arc<Engine>);
-
-impl Drop for WriterGuard {
-    fn drop(&mut self) {
-        self.0.update(|shared| {
-            shared.is_writing = false;
-            shared.state.track_failures(false);
-            shared.state.reclaim_spill_file();
-        });
-    }
-}
-
 impl Engine {
     pub fn open(
         client: Client,
@@ -111,7 +98,7 @@ impl Engine {
             has_unreported_reset: false,
             streams: Vec::new(),
             watchers: HashMap::new(),
-            is_writing: false,
+            writer_lock: WriterLock::default(),
             ticket_number: None,
             is_contended: false,
         };
@@ -172,15 +159,6 @@ impl Engine {
 
     pub fn get_time(&self) -> Duration {
         self.client.platform.get_monotonic_time()
-    }
-
-    pub fn acquire_writer(self: &Arc<Self>) -> Result<WriterGuard> {
-        let deadline = self.get_time().saturating_add(self.client.timeout);
-        let acquire = |shared: &mut Shared, _: &mut Context| {
-            (!std::mem::replace(&mut shared.is_writing, true)).then(|| WriterGuard(self.clone()))
-        };
-        self.wait_until(deadline, acquire)
-            .ok_or_else(|| error!(Unavailable, "another write transaction is open on this replica"))
     }
 
     /// Starts a call that belongs to the caller.

@@ -55,8 +55,8 @@ mod write;
 pub use client::{Client, EarlyRows, TokenRefresher};
 #[cfg(feature = "sql")]
 pub use connection::{
-    Connection, ConnectionOptions, Parameters, StatementResult, TransactionBoundaries,
-    list_parameter_names,
+    Connection, ConnectionCall, ConnectionOptions, Parameters, StatementResult,
+    TransactionBoundaries, list_parameter_names, run_shared_transaction,
 };
 #[cfg(feature = "native")]
 pub use file_store::FileStore;

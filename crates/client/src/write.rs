@@ -74,7 +74,7 @@ pub struct WriteResult {
     pub transaction_id: Option<TransactionId>,
     /// Set if the status is `Read`.
     pub read_token: Option<ReadToken>,
-    /// 1, unless [`WriteOptions::retry`] ran it again.
+    /// 1, unless [`WriteOptions::retry`] or `run_transaction` ran it again.
     pub attempt_count: u32,
     /// The network use.
     pub statistics: Statistics,

@@ -14,7 +14,7 @@ import sys
 import weakref
 from collections.abc import Callable, Iterable
 from os import PathLike
-from typing import Any, Literal, Self, TypeAlias
+from typing import Any, Literal, Self, TypeAlias, TypeVar
 
 from . import _native
 from ._native import Client, Replica, SyncReport, WriteResult
@@ -29,6 +29,7 @@ sqlite_version = _native.get_sqlite_version()
 sqlite_version_info = tuple(int(part) for part in sqlite_version.split("."))
 
 Mode: TypeAlias = Literal["strict", "checked", "script"]
+_Result = TypeVar("_Result")
 
 Date = datetime.date
 Time = datetime.time
@@ -230,6 +231,24 @@ class Connection:
         self._check_open()
         self._inserting_cursor = None
         self._native.rollback()
+
+    def run_transaction(self, callback: Callable[[Self], _Result]) -> _Result:
+        """Runs `callback` in a transaction, commits, and returns the result of `callback`.
+
+        If another commit has come first, `callback` runs again on a newer snapshot, so it should
+        have no other effects. An exception rolls back. Reads since the last `commit` or `rollback`
+        are not repeated, so a change of their results raises `ConflictError`. Offline, the write
+        is queued, and a later conflict stays in the outbox.
+        """
+
+        def run_attempt() -> _Result:
+            self._inserting_cursor = None
+            result = callback(self)
+            self.commit()
+            return result
+
+        result: _Result = self._native.run_transaction(run_attempt)
+        return result
 
     def close(self) -> None:
         """Rolls back. The last connection from `connect` also closes the replica."""

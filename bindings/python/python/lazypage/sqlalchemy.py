@@ -2,7 +2,7 @@
 
 import importlib
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 from sqlalchemy import URL, Connection, Engine, event, exc, inspect, orm, pool, util
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
@@ -19,6 +19,23 @@ _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "user_version": int,
 }
 _CONNECTIONS_KEY = "lazypage_connections"
+_Result = TypeVar("_Result")
+
+
+def run_transaction(engine: Engine, callback: Callable[[orm.Session], _Result]) -> _Result:
+    """Runs `callback` in a new session and commits, and repeats both if another commit came first.
+
+    See `lazypage.Connection.run_transaction`.
+    """
+    with engine.connect() as connection:
+
+        def run_attempt(_dbapi_connection: dbapi.Connection) -> _Result:
+            with orm.Session(connection, expire_on_commit=False) as session, session.begin():
+                return callback(session)
+
+        dbapi_connection: Any = connection.connection.dbapi_connection
+        result: _Result = dbapi_connection.run_transaction(run_attempt)
+        return result
 
 
 def _ping_connection(dbapi_connection: Any) -> bool:

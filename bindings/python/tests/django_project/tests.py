@@ -3,6 +3,7 @@
 import random
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from tempfile import TemporaryDirectory
 from zoneinfo import ZoneInfo
 
 from django.db import IntegrityError, connection, transaction
@@ -10,6 +11,9 @@ from django.db.models import DateField, F, StdDev, TimeField
 from django.db.models.functions import Coalesce, Extract, Trunc, TruncDate, TruncTime
 from django.test import TestCase, TransactionTestCase
 from django.utils import timezone
+
+import lazypage
+from lazypage.django import run_transaction
 
 from .models import Job, Note
 
@@ -35,6 +39,27 @@ class QueryTests(TestCase):
 
 
 class CommitTests(TransactionTestCase):
+    def test_transaction_runs_again_after_another_commit(self) -> None:
+        Job.objects.create(title="pump")
+        read_titles: list[str] = []
+
+        def extend_title() -> None:
+            job = Job.objects.get()
+            read_titles.append(job.title)
+            if len(read_titles) == 1:
+                volume = connection.settings_dict["NAME"]
+                with TemporaryDirectory() as directory:
+                    replica = lazypage.Client().open_replica(volume, directory)
+                    replica.execute(f"UPDATE {Job._meta.db_table} SET title = 'valve'")
+                    replica.close()
+            job.title += " repair"
+            job.save()
+            Note.objects.create(job=job)
+
+        run_transaction(extend_title)
+        self.assertEqual(read_titles, ["pump", "valve"])
+        self.assertEqual((Job.objects.get().title, Note.objects.count()), ("valve repair", 1))
+
     def test_functions_savepoints_and_constraints(self) -> None:
         with transaction.atomic():
             job = Job.objects.create(title="pump", due_at=DUE_AT)

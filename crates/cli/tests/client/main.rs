@@ -11,6 +11,7 @@ mod manual;
 mod outbox;
 mod pages;
 mod reads;
+mod reruns;
 mod reservations;
 mod retention;
 mod rowids;

@@ -68,6 +68,14 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
     transaction.execute("INSERT INTO note VALUES (NULL, 10, 'reassigned')", &[])?;
     transaction.commit()?;
 
+    let options = WriteOptions::default().with_mode(WriteMode::Checked);
+    let (copied_status, result) = replica.run_transaction(&options, |transaction| {
+        let status = transaction.execute("SELECT status FROM job WHERE id = 11", &[])?.rows;
+        transaction.execute("UPDATE job SET status = ? WHERE id = 12", &status[0])?;
+        Ok::<_, Error>(status[0][0].clone())
+    })?;
+    println!("copied {copied_status} in {} attempts", result.attempt_count);
+
     let photo = vec![7; 100_000];
     let options = WriteOptions { is_background: true, ..WriteOptions::default() };
     let add_photo = parse_script("UPDATE job SET detail = ? WHERE id = 8", params![photo]);

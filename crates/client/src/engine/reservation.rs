@@ -37,16 +37,39 @@ impl Engine {
     /// If the last strict retry needed a reservation, syncs under one and prefetches `script`, so
     /// that no upload is wasted on a stale base. Returns whether it did.
     pub fn reserve_if_contended(&self, script: Script) -> Result<bool> {
-        let shared = self.lock_current();
-        let (is_contended, lsn) = (shared.is_contended, shared.state.get_lsn());
-        drop(shared);
+        let is_contended = self.is_contended();
         if is_contended {
-            let reserve = Some(Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: false });
-            let ticket = Ticket { number: self.get_ticket_number(), reserve };
-            let snapshot = self.sync(&[script], Some(&ticket), &mut Retry::new(self))?.snapshot;
-            self.lock().is_contended = Some(snapshot.id.lsn) != lsn;
+            self.sync_under_reservation(&[script])?;
         }
         Ok(is_contended)
+    }
+
+    /// Returns whether the replica is online, and its last strict retry needed a reservation.
+    pub fn is_contended(&self) -> bool {
+        let shared = self.lock();
+        shared.is_contended && !shared.is_offline
+    }
+
+    fn sync_under_reservation(&self, scripts: &[Script]) -> Result<()> {
+        let lsn = self.lock_current().state.get_lsn();
+        let reserve = Some(Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: false });
+        let ticket = Ticket { number: self.get_ticket_number(), reserve };
+        let snapshot = self.sync(scripts, Some(&ticket), &mut Retry::new(self))?.snapshot;
+        self.lock().is_contended = Some(snapshot.id.lsn) != lsn;
+        Ok(())
+    }
+
+    /// Syncs under a reservation and prefetches `scripts`. Returns the number of the ticket, which the
+    /// caller must use for a write or release.
+    pub fn acquire_reservation(&self, scripts: &[Script]) -> Result<u64> {
+        self.sync_under_reservation(scripts)?;
+        let number = self.get_ticket_number();
+        self.retire_ticket(false);
+        Ok(number)
+    }
+
+    pub fn release_reservation(&self, number: u64) {
+        self.request_reservation(number, 0, RELEASE_TIMEOUT);
     }
 
     /// Waits for the sync, and any grant, that follows the refusal of a write with the retry ticket.
@@ -67,7 +90,7 @@ impl Engine {
     pub fn retire_ticket(&self, may_be_held: bool) {
         let number = self.lock().ticket_number.take();
         if let Some(number) = number.filter(|_| may_be_held) {
-            self.request_reservation(number, 0, RELEASE_TIMEOUT);
+            self.release_reservation(number);
         }
     }
 

@@ -3,17 +3,24 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Result, bail, count_message_bytes,
+    Digest, Error, Result, bail, count_message_bytes,
     limits::MAX_SCRIPT_BYTES,
     script::{ReadToken, Rows, Script, Setting, Statement, Value},
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
 use lazypage_executor::{RunOptions, StatementOutput, may_write};
 use lazypage_replica::WriteMode;
+use parking_lot::Mutex;
 
 use super::{
-    AssignedNumber, ConnectionSettings, ReadOptions, attempt::Attempt, create_statement,
-    numbers::match_numbers, pragma::Pragma, read::create_read_options, session::Session,
+    AssignedNumber, ConnectionSettings, ReadOptions,
+    attempt::Attempt,
+    create_statement,
+    numbers::match_numbers,
+    pragma::Pragma,
+    read::{create_read_options, list_prefetch_scripts},
+    runner::AttemptRecord,
+    session::Session,
 };
 use crate::{
     PendingWrite, Replica, TransactionBoundaries, ViewInfo, WriteOptions, WriteResult,
@@ -28,6 +35,13 @@ const MAX_PREFETCHED_STATEMENT_COUNT: usize = 32;
 fn chain_digest(earlier_digest: Option<Digest>, script: &Script) -> Digest {
     let digest = script.compute_digest();
     earlier_digest.map_or(digest, |earlier| Digest::hash_bytes(&[earlier.0, digest.0].concat()))
+}
+
+pub(super) fn check_interactive_options(options: &WriteOptions) -> Result<()> {
+    if options.mode == Some(WriteMode::Script) || options.retry || options.reserve {
+        bail!(InvalidArgument, "`script` mode, `retry` and `reserve` need `execute_script`");
+    }
+    Ok(())
 }
 
 /// The part that read and write transactions share.
@@ -107,7 +121,9 @@ pub struct WriteTransaction {
     byte_counts: (usize, usize),
     /// The digest of the statements that were dropped from `open`.
     earlier_digest: Option<Digest>,
-    _writer: WriterGuard,
+    /// Set if it is an attempt of a [`TransactionRunner`](super::TransactionRunner).
+    pub(super) record: Option<Arc<Mutex<AttemptRecord>>>,
+    pub(super) writer: WriterGuard,
 }
 
 impl Replica {
@@ -134,10 +150,16 @@ impl Replica {
         options: &WriteOptions,
         read_version: Option<u128>,
     ) -> Result<WriteTransaction> {
-        if options.mode == Some(WriteMode::Script) || options.retry || options.reserve {
-            bail!(InvalidArgument, "`script` mode, `retry` and `reserve` need `execute_script`");
-        }
-        let _writer = self.engine.acquire_writer()?;
+        check_interactive_options(options)?;
+        self.begin_write_with_guard(self.engine.acquire_writer()?, options, read_version)
+    }
+
+    pub(super) fn begin_write_with_guard(
+        &self,
+        writer: WriterGuard,
+        options: &WriteOptions,
+        read_version: Option<u128>,
+    ) -> Result<WriteTransaction> {
         let attempt = Attempt::new(self, options, true);
         if attempt.mode != WriteMode::Strict {
             self.check_portable_reads(options.based_on.as_ref(), attempt.is_online)?;
@@ -161,7 +183,8 @@ impl Replica {
             changed_row_count: 0,
             byte_counts: (0, 0),
             earlier_digest: None,
-            _writer,
+            record: None,
+            writer,
         })
     }
 }
@@ -255,8 +278,12 @@ impl WriteTransaction {
         if self.options.mode != Some(WriteMode::Strict) {
             self.replica.check_portable(std::slice::from_ref(statement), self.is_online)?;
         }
-        let result = self.open.run_statement(statement, named);
-        let output = result.inspect_err(|error| _ = self.replica.handle_taken_rowid(error))?;
+        let result = self.writer.check_not_preempted();
+        let result = result.and_then(|()| self.open.run_statement(statement, named));
+        let output = result.inspect_err(|error| {
+            self.replica.handle_taken_rowid(error);
+            AttemptRecord::add_error(&self.record, error);
+        })?;
         (self.replica.settings.script_settings, self.changed_row_count) =
             (output.settings, output.changed_row_count);
         if self.options.mode == Some(WriteMode::Strict) {
@@ -335,9 +362,11 @@ impl WriteTransaction {
     /// is only queued.
     pub fn commit_with_numbers(self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
         let is_online = self.is_online && !self.replica.engine.lock().is_offline;
-        let pending = self.submit_claimed()?;
+        let record = self.record.clone();
+        let add_error = |error: &Error| AttemptRecord::add_error(&record, error);
+        let pending = self.submit_claimed().inspect_err(add_error)?;
         let local_rows = pending.get_local_result().rows;
-        let result = pending.wait_if_online(is_online)?;
+        let result = pending.wait_if_online(is_online).inspect_err(add_error)?;
         let numbers = match_numbers(&local_rows, &result.rows);
         Ok((result, numbers))
     }
@@ -348,9 +377,19 @@ impl WriteTransaction {
     }
 
     fn submit_claimed(self) -> Result<PendingWrite> {
+        self.writer.forbid_preemption()?;
         let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;
-        let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
+        let mut attempt = Attempt::new(&self.replica, &self.options, self.is_online);
+        if let Some(record) = &self.record {
+            let mut record = record.lock();
+            attempt.reference.id = record.transaction_id;
+            self.writer.set_attempt_id(record.transaction_id);
+            attempt.ticket = execution.is_write.then(|| record.take_ticket()).flatten();
+            record.prefetch_scripts = list_prefetch_scripts(Some(&script));
+            // The application has handled the errors of its statements.
+            record.error = None;
+        }
         let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
         match replica.engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)? {
             Some(pending) => Ok(pending),
