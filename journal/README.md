@@ -1,0 +1,123 @@
+# Journal
+
+The journal records how the design came about, with the options, their figures and the wrong guesses. A file describes the time at which it
+was written. The [documentation](../docs/README.md) describes the product as it is.
+
+| Directory | Has |
+| --- | --- |
+| [`decisions/`](decisions) | One file for each design decision. They are listed below |
+| [`results/`](results) | Measurements, reviews, and the lists of promises that were checked |
+| [`bugs/`](bugs) | One file for each bug, with its state in line 3, and leads that have no test |
+
+## Writes and conflicts
+
+- [commit-protocol](decisions/commit-protocol.md): Each write gets one final outcome, although it can reach several leaders.
+- [script-runner](decisions/script-runner.md): A private, patched SQLite records a transaction, and the server runs it again and compares.
+- [checked-recording](decisions/checked-recording.md): The server records queued writes in the exchange that commits them.
+- [hot-volume](decisions/hot-volume.md): `strict` writers queue for reservations, which are fairer than backoff.
+- [write-retries](decisions/write-retries.md): A `checked` write with `retry` runs on the server's latest snapshot.
+- [transaction-reruns](decisions/transaction-reruns.md): An application's function runs again with backoff, and reserves after three losses.
+- [write-cancellation](decisions/write-cancellation.md): Only the servers refuse a write; a device sends a cancellation under its id.
+- [conflict-resolution](decisions/conflict-resolution.md): A resolution reruns the failed writes on a scratch copy, and queues those recordings.
+- [portable-math](decisions/portable-math.md): All builds share one math library, and the server rebuilds old indexes.
+- [erasing-deleted-values](decisions/erasing-deleted-values.md): Each commit overwrites deleted values with zeros.
+
+## Row identity
+
+- [final-rowids](decisions/final-rowids.md): A device assigns final rowids from a time tick, its own slot and a counter.
+- [rowid-origins](decisions/rowid-origins.md): Each reserved rowid names the statement or trigger that it belongs to.
+- [key-lists](decisions/key-lists.md): Each commit lists its keys, so the server can tell a replaced row from an updated one.
+- [row-identity](decisions/row-identity.md): How the executor builds those lists, and how a device uses them.
+- [random-key-detection](decisions/random-key-detection.md): A second run with inverted random numbers shows which stored values are random.
+
+## The device
+
+- [device-state-machine](decisions/device-state-machine.md): A device's decisions are a state machine without I/O.
+- [device-store](decisions/device-store.md): A replica is two journals and a slot file, over five file operations.
+- [partial-writes](decisions/partial-writes.md): An offline write marks missing pages as unknown, so that its edit is still shown.
+- [assumed-keys](decisions/assumed-keys.md): A read checks the unique keys that such a write has assumed to be unused.
+- [stored-view](decisions/stored-view.md): The pages of queued writes are cached in a file, so a long outbox is not replayed.
+- [resident-page-revalidation](decisions/resident-page-revalidation.md): A wake learns which of its pages are valid without the whole list of changes.
+- [import](decisions/import.md): An import reads a journal or a WAL itself, and never changes its source.
+
+## A wake
+
+- [wake-round-trips](decisions/wake-round-trips.md): Where the round trips of a wake go, and what each change saves.
+- [wake-exchange](decisions/wake-exchange.md): What a device sends and fetches in a wake.
+- [sync-with-write](decisions/sync-with-write.md): Only some writes carry a sync.
+- [early-rows](decisions/early-rows.md): A cold read returns the server's rows before its pages have arrived.
+- [read-prediction](decisions/read-prediction.md): After a list, the device fetches the pages for that list's rows.
+- [reply-compression](decisions/reply-compression.md): How the pages of a reply, and the requests, are compressed.
+- [photo-uploads](decisions/photo-uploads.md): What reduced the bytes that a photo's upload takes.
+
+## Transport
+
+- [transport-protocols](decisions/transport-protocols.md): Which protocol serves devices, browsers and the servers' own RPC.
+- [first-flight](decisions/first-flight.md): A request travels with the handshake, under keys from HPKE.
+- [lossy-links](decisions/lossy-links.md): Parity packets repair a loss without a further round trip.
+- [datagrams-per-wake](decisions/datagrams-per-wake.md): Which datagrams a wake can do without.
+- [dead-nodes](decisions/dead-nodes.md): A device tries a second node soon after one round trip of silence.
+- [real-networks](decisions/real-networks.md): Dead addresses, proxies, cut flows, NAT rebinding and wrong clocks.
+- [browser-http3](decisions/browser-http3.md): A browser's wake over HTTP/3.
+- [tagged-formats](decisions/tagged-formats.md): Messages and records have tagged fields, so that they can grow.
+
+## Bindings
+
+- [connection](decisions/connection.md): The shell, the DB-API and the mobile bindings share one transaction state machine.
+- [bindings](decisions/bindings.md): A DB-API write is based on the earlier reads of its transaction.
+- [browser-client](decisions/browser-client.md): The browser runs the Rust client as coroutines, in one tab's worker.
+- [sqlite-vfs](decisions/sqlite-vfs.md): The VFS tells SQLite when the content under a connection has been replaced.
+- [extension-row-changes](decisions/extension-row-changes.md): The extension recovers the rows of an offline COMMIT by comparing b-trees.
+- [extension-read-ranges](decisions/extension-read-ranges.md): Such a COMMIT has read whole leaves, unless a narrower check has a proof.
+- [extension-page-accesses](decisions/extension-page-accesses.md): The VFS reports a transaction's accesses, and the trace only narrows them.
+
+## The node
+
+- [sandbox](decisions/sandbox.md): Untrusted SQL runs in worker processes, under limits.
+- [connection-pool](decisions/connection-pool.md): SQLite connections are pooled by schema.
+- [overload](decisions/overload.md): One controller admits requests, so that an overloaded node keeps serving.
+- [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.
+- [quic-loop](decisions/quic-loop.md): One loop drives all connections of a QUIC socket.
+- [node-cpu](decisions/node-cpu.md): Work that a node does not need to do.
+- [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
+- [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
+- [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
+
+## Replication
+
+- [raft-engine](decisions/raft-engine.md): Our own Raft state machine runs all groups in one loop.
+- [raft-cpu](decisions/raft-cpu.md): The CPU cost of replication, and the time of a failover.
+- [write-ahead-log](decisions/write-ahead-log.md): All groups of a node share one log, and so one fsync.
+- [log-deltas](decisions/log-deltas.md): The log holds page deltas, which followers do not decode.
+- [raft-recovery](decisions/raft-recovery.md): At every start, a node asks all other voters before it votes.
+- [voter-demotion](decisions/voter-demotion.md): A leader demotes a silent voter, so that one dead node blocks no restart.
+- [placement](decisions/placement.md): Replicas lie on a ring, and leadership follows load.
+- [zones](decisions/zones.md): Every rule counts failure domains in place of servers.
+
+## Storage
+
+- [shard-log-and-checkpoints](decisions/shard-log-and-checkpoints.md): A checkpoint captures a shard by copy on write.
+- [layer-deltas](decisions/layer-deltas.md): Layers store old page versions as reverse chains of deltas.
+- [layer-reads](decisions/layer-reads.md): Summaries, lookups and the node's cache.
+- [layer-compaction](decisions/layer-compaction.md): Tiers, garbage, and objects that small volumes share.
+- [layer-upload-pacing](decisions/layer-upload-pacing.md): Compaction paces its uploads, to keep the commit latency low.
+- [storage-cpu](decisions/storage-cpu.md): Caches by page version avoid repeated compression and layer probes.
+- [shard-garbage-collection](decisions/shard-garbage-collection.md): Collection marks from a checkpoint, and sweeps by listing.
+- [shard-rebuild](decisions/shard-rebuild.md): Object names have generations, so a rebuild cannot destroy its source.
+- [storage-ownership](decisions/storage-ownership.md): Numbered immutable records give each prefix one owning cluster.
+- [object-store](decisions/object-store.md): `lazypage store` keeps three copies without depending on the nodes.
+- [store-readiness](decisions/store-readiness.md): An empty store is ready only when each object is in a second failure domain.
+
+## Testing
+
+- [history-checker](decisions/history-checker.md): An independent checker verifies the clients' histories against the promises.
+- [simulation](decisions/simulation.md): Real consensus, placement and shard code runs deterministically from a seed.
+- [write-path-simulation](decisions/write-path-simulation.md): The seeded simulation also runs real clients and nodes.
+- [operations-simulation](decisions/operations-simulation.md): It also runs the operator's procedures.
+- [exact-workloads](decisions/exact-workloads.md): Workloads whose result is known in every cell.
+- [promise-check-in-ci](decisions/promise-check-in-ci.md): The promise check runs in CI, with a fixed history for its self-test.
+- [fuzzing](decisions/fuzzing.md): Fuzz targets compile the private decoders without a change of the product.
+- [sqlite-assertions](decisions/sqlite-assertions.md): The patches also run with SQLite's own assertions.
+- [simulator](decisions/simulator.md): 40,000 real clients run on one machine, over emulated links.
+- [peers](decisions/peers.md): How the comparison with Graft, Turso Sync and the Litestream VFS is made.
+- [ci](decisions/ci.md): The checks run side by side.
