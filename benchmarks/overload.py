@@ -1,0 +1,238 @@
+#!/usr/bin/env python3
+"""Measures goodput and latency under overload, on nodes that have one core each.
+
+Usage: overload.py [OPTION...] volume|neighbors|wakes
+
+volume     One volume's goodput at several multiples of its capacity, with --writers devices.
+neighbors  The p99 of 20 other volumes of that node: alone, and beside such a volume.
+wakes      The cluster's completed wakes per second in a burst, and the time until its p99 is normal.
+
+Each scenario first runs the loads of --loads, as multiples of --capacity. The highest goodput of
+those is the capacity. Then it offers three times that. It needs Linux. The nodes and stores use
+the first cores of this process's affinity, and the devices the others.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+ROOT = Path(__file__).resolve().parent.parent
+OVERLOAD_FACTOR = 3
+# Gives each writer its own technician.
+ROWS_PER_WRITER = 800
+ROWS_PER_CUSTOMER = 4000
+# The writers connect in the first seconds. Goodput is measured afterwards.
+CONNECTIONS_PER_S = 200
+SETTLING_S = 8
+BURST_START_S = 12
+BASE_LOAD = 0.7
+RECOVERY_S = 25
+# A second is normal if its p99 is at most this multiple of the highest one before the burst.
+NORMAL_P99_FACTOR = 1.25
+WAKE_STEPS = '["list_jobs", "read_job", "job_update*4"]'
+HEADER = f"""format = 1
+include = ["{ROOT}/workloads/field_service.toml", "{ROOT}/benchmarks/workloads/links.toml"]
+seed = 1
+"""
+
+
+def format_table(kind: str, **fields: object) -> str:
+    return f"[[{kind}]]\n" + "".join(f"{key} = {value}\n" for key, value in fields.items())
+
+
+def format_databases(name: str, count: int, row_count: int) -> str:
+    fields = {"count": count, "row_count": row_count, "size_skew": 0, "backlog": '"job_update"'}
+    return format_table("databases", name=f'"{name}"', schema='"field_service"', **fields)
+
+
+def format_devices(name: str, databases: str, link: str, **fields: object) -> str:
+    names = {"name": f'"{name}"', "databases": f'"{databases}"', "link": f'"{link}"'}
+    return format_table("devices", **names, initial_state='"warm"', **fields)
+
+
+def format_writers(options: argparse.Namespace, rate: float) -> str:
+    """Returns the devices of workloads/hot.toml, which offer `rate` writes/s together."""
+    text = format_databases("hot", 1, ROWS_PER_WRITER * options.writers)
+    for link, share in [("bad", 0.8), ("lte", 0.2)]:
+        text += format_devices(
+            f"{link}_writers",
+            "hot",
+            link,
+            count=round(share * options.writers),
+            first_wake_s=[0, options.writers // CONNECTIONS_PER_S],
+            awake_s=3600,
+            on_wake='["list_jobs"]',
+            rate_per_s=rate / options.writers,
+            while_awake=f'"{options.step}"',
+        )
+    return text
+
+
+def format_neighbors() -> str:
+    text = format_databases("neighbors", 20, 8000)
+    for link in ["bad", "lte", "loopback"]:
+        fields = {"count": 100, "first_wake_s": [0, 2], "awake_s": 3600, "rate_per_s": 0.25}
+        text += format_devices(
+            f"{link}_neighbors", "neighbors", link, while_awake='"update_status"', **fields
+        )
+    return text
+
+
+def format_wakes(name: str, rate: float, start_s: int, end_s: int) -> str:
+    fields = {"commits_behind": 10, "awake_s": 10, "on_wake": WAKE_STEPS}
+    count, times = max(1, round(rate * (end_s - start_s))), [start_s, end_s]
+    return format_devices(name, "customers", "bad", count=count, first_wake_s=times, **fields)
+
+
+@contextlib.contextmanager
+def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Path]:
+    """Starts nodes and stores, each pair on one core, and yields the client configuration."""
+    command = [options.binaries / "lazypage", "cluster"]
+    flags = ["--data-dir", directory / "cluster"]
+    cores = sorted(os.sched_getaffinity(0))
+    # A process sizes its thread pools by its affinity when it starts.
+    start_command = ["taskset", "--cpu-list", str(cores[0]), *command, "up", "--detach", *flags]
+    sizes = ["--nodes", str(options.nodes), "--shards", str(1 if options.nodes == 1 else 12)]
+    try:
+        subprocess.run([*start_command, *sizes], check=True, stdout=subprocess.DEVNULL)
+        status = json.loads(subprocess.check_output([*command, "status", "--json", *flags]))
+        for process in status["processes"]:
+            core = cores[int("".join(filter(str.isdigit, process["name"]))) - 1]
+            for task in Path(f"/proc/{process['pid']}/task").iterdir():
+                children = (task / "children").read_text().split()
+                for task_id in [task.name, *children]:
+                    os.sched_setaffinity(int(task_id), {core})
+        yield directory / "cluster/client.toml"
+    finally:
+        subprocess.run([*command, "down", *flags], check=False, capture_output=True)
+
+
+def run_workload(options: argparse.Namespace, tables: str, duration_s: int) -> Report:
+    with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
+        directory = Path(directory_name)
+        workload_path, report_path = directory / "workload.toml", directory / "report.json"
+        workload_path.write_text(f"{HEADER}duration_s = {duration_s}\ndrain_s = 1\n{tables}")
+        device_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[options.nodes :]))
+        with start_cluster(options, directory) as config_path:
+            command = ["taskset", "--cpu-list", device_cores, options.binaries / "lazypage-sim"]
+            command += ["run", workload_path, "--mode", "checked", "--skip-integrity-check"]
+            command += ["--config", config_path, "--work-dir", directory / "work"]
+            command += ["--report", report_path, "--on-disk-percent", "0"]
+            command += ["--history", directory / "history"] if options.check_history else []
+            # Unresolved writes give the exit code 1.
+            result = subprocess.run(command, check=False, capture_output=True, text=True)
+        if not report_path.exists():
+            raise RuntimeError(f"lazypage-sim wrote no report:\n{result.stderr}")
+        report: Report = json.loads(report_path.read_text())
+    if report["violations"]:
+        raise RuntimeError(f"the run has violations: {report['violations'][:3]}")
+    if options.report_log:
+        with options.report_log.open("a") as log:
+            print(json.dumps(report), file=log)
+    return report
+
+
+def compute_rate(counts: Sequence[int], start_s: int, end_s: int) -> float:
+    return sum(counts[start_s:end_s]) / (end_s - start_s)
+
+
+def measure_volume(options: argparse.Namespace, rate: float, other_tables: str = "") -> Report:
+    start_s = options.writers // CONNECTIONS_PER_S + SETTLING_S
+    end_s = start_s + options.duration_s
+    report = run_workload(options, format_writers(options, rate) + other_tables, end_s)
+    report["goodput"] = compute_rate(report["commits_by_second"], start_s, end_s)
+    writers = [report["groups"][f"{link}_writers"] for link in ["bad", "lte"]]
+    print(
+        f"{rate:.0f} writes/s offered: {report['goodput']:.0f} commits/s,",
+        f"{report['total']['conflict_rate']:.0%} conflicts. Completed on the bad link and on LTE:",
+        *(f"{group['write_completion_ratio']:.0%}" for group in writers),
+        f"and by the worst device: {min(row['min_device_completion_ratio'] for row in writers):.0%}",
+        flush=True,
+    )
+    return report
+
+
+def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) -> Report:
+    """Offers `rate` wakes/s for the duration of the burst, and `base_rate` before and after it."""
+    burst_end_s = BURST_START_S + options.duration_s
+    end_s = burst_end_s + (RECOVERY_S if rate > 2 * base_rate else 0)
+    tables = format_databases("customers", options.databases, ROWS_PER_CUSTOMER)
+    tables += format_wakes("base", base_rate, 0, end_s)
+    tables += format_wakes("burst", rate - base_rate, BURST_START_S, burst_end_s)
+    report = run_workload(options, tables, end_s + 10)
+    counts = report["completed_wakes_by_second"]
+    report["goodput"] = compute_rate(counts, BURST_START_S + 3, burst_end_s)
+    p99s = [p99 or float("inf") for p99 in report["p99_wake_to_first_ack_ms_by_second"][:end_s]]
+    normal_p99 = NORMAL_P99_FACTOR * max(p99s[:BURST_START_S])
+    slow_seconds = [second for second in range(burst_end_s, end_s) if p99s[second] > normal_p99]
+    print(f"{rate:.0f} wakes/s offered: {report['goodput']:.0f} completed per second", flush=True)
+    if end_s > burst_end_s:
+        recovery_s = max(slow_seconds, default=burst_end_s - 1) + 1 - burst_end_s
+        print(f"  median p99 before the burst: {statistics.median(p99s[:BURST_START_S]):.0f} ms")
+        print("  p99 by second after it:", *(f"{p99:.0f}" for p99 in p99s[burst_end_s:]))
+        print(f"  the p99 is normal again after {recovery_s} s")
+    return report
+
+
+def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
+    alone = run_workload(options, format_neighbors(), options.duration_s + SETTLING_S)["groups"]
+    beside = measure_volume(options, OVERLOAD_FACTOR * capacity, format_neighbors())["groups"]
+    for name in alone:
+        for percentile in ["p50", "p99"]:
+            first, second = (
+                groups[name]["commit_latency_ms"][percentile] for groups in (alone, beside)
+            )
+            second = second or float("inf")
+            print(
+                f"{name}: {percentile} {first:.1f} ms alone, {second:.1f} ms beside it ({second / first - 1:+.0%})"
+            )
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("scenario", choices=["volume", "neighbors", "wakes"])
+    parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
+    parser.add_argument("--capacity", type=float, required=True, help="an estimate, per second")
+    parser.add_argument("--loads", type=float, nargs="*", default=[0.8, 1.0, 1.25])
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--writers", type=int, default=900)
+    parser.add_argument("--step", default="contended_update", help="what each writer runs")
+    parser.add_argument("--databases", type=int, default=300, help="of the scenario `wakes`")
+    parser.add_argument("--duration-s", type=int, default=30, help="of each measured interval")
+    parser.add_argument("--check-history", action="store_true")
+    parser.add_argument("--report-log", type=Path, help="receives each report, as a line of JSON")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+
+    def measure_goodput(rate: float, capacity: float) -> float:
+        if options.scenario == "wakes":
+            return float(measure_wakes(options, rate, BASE_LOAD * capacity)["goodput"])
+        return float(measure_volume(options, rate)["goodput"])
+
+    goodputs = [
+        measure_goodput(load * options.capacity, options.capacity) for load in options.loads
+    ]
+    capacity = max(goodputs, default=options.capacity)
+    if options.scenario == "neighbors":
+        compare_neighbors(options, capacity)
+        return
+    goodput = measure_goodput(OVERLOAD_FACTOR * capacity, capacity)
+    print(f"share of the highest goodput: {goodput / max(capacity, goodput):.2f}")
+
+
+if __name__ == "__main__":
+    main()
