@@ -247,6 +247,7 @@ impl FaultInjector {
             max_delay: choose_duration([2, 20, 20, 200]),
             loss_probability: choose_probability(0.08),
             duplication_probability: choose_probability(0.5).max(0.05),
+            resume_time: None,
         };
         self.world.network.set_conditions(link);
         self.world.storage.set_faults(storage_error_probability, max_storage_delay);

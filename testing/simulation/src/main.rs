@@ -6,6 +6,7 @@
 
 #![recursion_limit = "256"]
 
+mod backlog_workload;
 mod clock;
 mod device;
 mod entropy;

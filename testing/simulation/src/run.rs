@@ -9,6 +9,7 @@ use lazypage_core::Result;
 use rand::{random_bool, random_range};
 use tokio::time::{Instant, sleep};
 
+use crate::backlog_workload::run_backlog_workload;
 use crate::faults::{FaultInjector, FaultModel};
 use crate::operations::{check_successors, rebuild_cluster, run_operations};
 use crate::page_workload::PageWorkload;
@@ -36,6 +37,8 @@ pub enum WorkloadKind {
     SharedTokens,
     /// One replica resolves its conflicts with another. Every cell of the result is compared.
     Resolutions,
+    /// Replicas keep submitting writes during a long pause of the nodes. SQL runs are counted.
+    Backlog,
 }
 
 impl WorkloadKind {
@@ -68,6 +71,7 @@ pub async fn run_simulation(
             }
         }
         WorkloadKind::Operations => run_operations(world.clone()).await,
+        WorkloadKind::Backlog => run_backlog_workload(world.clone()).await,
         kind => {
             let mut workload = SqlWorkload::start(world.clone(), kind).await;
             inject_faults(&mut injector, SQL_DURATION, 0.3).await;

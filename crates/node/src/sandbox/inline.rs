@@ -135,6 +135,7 @@ impl InlineRunner {
         if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
             return Err(Interruption::LimitReached);
         }
+        metrics::counter!("lazypage_inline_scripts_total").increment(1);
         let initial_pages = self.collect_initial_pages()?;
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use futures::{FutureExt, StreamExt, future::BoxFuture};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+};
 use lazypage_consensus::NodeId;
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
 use lazypage_core::wire::{
@@ -19,7 +22,7 @@ use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Power;
 use crate::world::World;
@@ -39,6 +42,8 @@ pub struct NetworkConditions {
     /// Of a request, and of the rest of a reply after each frame.
     pub loss_probability: f64,
     pub duplication_probability: f64,
+    /// Until then the nodes are paused: requests wait in their sockets.
+    pub resume_time: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -73,8 +78,10 @@ fn deliver_request(world: &World, node_id: NodeId, encoded: Bytes) -> Receiver<B
         find_exchange(&mut envelope).inspect(|it| world.lease_log.lock().record_request(it));
         let (remote_address, is_first_request) = (([127, 0, 0, 1], 0).into(), random_bool(0.2));
         let context = RequestContext { remote_address, is_first_request, rtt: None };
+        let resume_time = world.device_conditions.lock().resume_time;
         tokio::spawn(async move {
             let serve_request = async {
+                OptionFuture::from(resume_time.map(sleep_until)).await;
                 match node.server.verify_token(&envelope.token) {
                     Ok(claims) => {
                         let request = DeviceRequest { envelope, encoded, claims };
