@@ -37,11 +37,12 @@ pub async fn serve_request(
             Request::Volume { volume, operation } => (volume, operation),
             Request::Cluster(operation) => return run_shard_part(&context, &operation).await,
         };
+        let backlog_guard = node.admission.admit_request(&volume, &operation, &claims.device)?;
         if let Some(turn) = node.admission.request_turn(&volume, &operation) {
             // A hedge would only be forwarded to this node, and add to its load.
             context.wait_with_progress(turn, || true).await?;
         }
-        run_operation(&context, &volume, operation).boxed().await
+        run_operation(&context, &volume, operation, backlog_guard).boxed().await
     };
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

@@ -25,7 +25,8 @@ impl Backoff {
         let mean_delay = (MIN_DELAY * (1 << self.failure_count.min(16))).min(max_delay);
         self.failure_count = self.failure_count.saturating_add(1);
         let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
-        let spread = mean_delay.max(requested_delay) * (random_number % 1024) as u32 / 1024;
+        // A server spreads its requested delays itself, and a busy volume expects the retry on time.
+        let spread = mean_delay.max(requested_delay / 8) * (random_number % 1024) as u32 / 1024;
         (mean_delay / 2).max(requested_delay) + spread
     }
 

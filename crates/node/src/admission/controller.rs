@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::{
     queue::{Entry, RequestQueue},
+    volume_limiter::VolumeLimiter,
     wake_limiter::{WakeLimiter, WakeSource},
 };
 
@@ -43,6 +44,7 @@ pub struct Controller<T> {
     /// The requests that may still start in this round. It is 0 while any request waits.
     remaining_start_count: usize,
     limiter: WakeLimiter,
+    pub volumes: VolumeLimiter,
     refused_wake_count: u64,
     period: Period,
     previous_delay: Duration,
@@ -60,6 +62,7 @@ impl<T> Controller<T> {
             queue: RequestQueue::default(),
             remaining_start_count: STARTS_PER_ROUND,
             limiter: WakeLimiter::default(),
+            volumes: VolumeLimiter::default(),
             refused_wake_count: 0,
             period: Period::new(now, true),
             previous_delay: Duration::ZERO,
@@ -115,6 +118,7 @@ impl<T> Controller<T> {
         let waiting_count = self.queue.count_shared();
         let period = std::mem::replace(&mut self.period, Period::new(now, waiting_count == 0));
         let elapsed = now - period.start_time;
+        self.volumes.finish_period(elapsed, now);
         // The wait of a request that arrives now. The age of the oldest would lag behind a burst.
         let expected_wait = if period.was_queue_empty {
             Duration::ZERO

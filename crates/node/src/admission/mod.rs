@@ -1,16 +1,17 @@
 //! Admission control: the one place where a node sheds load.
 //!
-//! Its signal is queueing delay, and its unit is the wake. A saturated node refuses new wakes before
-//! their handshakes, and so can finish those that it has admitted. Their requests wait in a queue
-//! that prefers writes and is fair between volumes. A request that has started is never refused for
-//! load. This file only drives the [`Controller`].
+//! A saturated node refuses new wakes before their handshakes, and so can finish those that it has
+//! admitted. A saturated volume defers exchanges when they arrive. Admitted requests wait in a queue
+//! that prefers writes and is fair between volumes. This file only drives the [`Controller`].
+//!
+//! Invariant: a request is refused for load only on its arrival, before any work.
 
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{
     Error, Result,
     page::compute_checksum,
-    wire::{Operation, VolumeRef},
+    wire::{Operation, VolumeRef, WriteRef},
 };
 use lazypage_transport::batch::is_in_batch;
 use parking_lot::Mutex;
@@ -23,12 +24,14 @@ use tokio::{
 
 use self::{
     controller::{Controller, PERIOD},
-    queue::{Entry, RequestKind},
+    queue::{Entry, RequestKind, VolumeKey},
+    volume_limiter::Arrival,
     wake_limiter::WakeSource,
 };
 
 mod controller;
 mod queue;
+mod volume_limiter;
 mod wake_limiter;
 
 /// The range of `retry_after`, in milliseconds, which spreads the retries.
@@ -46,6 +49,18 @@ struct Shared {
 pub struct Admission {
     shared: Arc<Shared>,
     tasks: Mutex<JoinSet<()>>,
+}
+
+/// Counts a request in its volume's backlog until it is dropped.
+pub struct BacklogGuard {
+    shared: Arc<Shared>,
+    volume: VolumeKey,
+}
+
+impl Drop for BacklogGuard {
+    fn drop(&mut self) {
+        self.shared.controller.lock().volumes.finish_request(self.volume);
+    }
 }
 
 impl Admission {
@@ -89,6 +104,24 @@ impl Admission {
         self.shared.controller.lock().is_saturated()
     }
 
+    /// Fails with `Overloaded` if the volume defers `operation`, which `device` has sent.
+    pub fn admit_request(
+        &self,
+        volume: &VolumeRef,
+        operation: &Operation,
+        device: &str,
+    ) -> Result<Option<BacklogGuard>> {
+        let Some(arrival) = describe_arrival(operation, device) else { return Ok(None) };
+        let (key, now) = (compute_volume_key(volume), Instant::now());
+        let result = self.shared.controller.lock().volumes.admit_request(key, arrival, now);
+        result.map(|()| Some(BacklogGuard { shared: self.shared.clone(), volume: key })).map_err(
+            |delay| {
+                metrics::counter!("lazypage_deferred_requests_total").increment(1);
+                Error::overloaded(format!("volume {:?} has too many requests", volume.name), delay)
+            },
+        )
+    }
+
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
     /// start, or fails with `Overloaded`. Dropping the result leaves the queue.
     pub fn request_turn(
@@ -103,7 +136,7 @@ impl Admission {
         }
         let (waiter, turn) = oneshot::channel();
         controller.queue_request(Entry {
-            volume: compute_checksum(volume.name.as_bytes()),
+            volume: compute_volume_key(volume),
             kind: classify_operation(operation),
             arrival_time: Instant::now(),
             waiter,
@@ -113,6 +146,26 @@ impl Admission {
         let create_error = |_| create_overload_error("too many requests wait to start".into());
         Some(async move { turn.await.map_err(create_error) })
     }
+}
+
+fn compute_volume_key(volume: &VolumeRef) -> VolumeKey {
+    compute_checksum(volume.name.as_bytes())
+}
+
+/// Returns `None` if `operation` is never deferred. A fetch continues admitted work, and the
+/// sequencer orders the requests of a reservation.
+fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
+    let Operation::Exchange(exchange) = operation else { return None };
+    let compute_key = |reference: WriteRef| compute_checksum(&reference.id.0);
+    let first_write = exchange.writes.first();
+    exchange.ticket.is_none().then(|| Arrival {
+        kind: classify_operation(operation),
+        key: first_write.map_or_else(
+            || compute_checksum(device.as_bytes()),
+            |write| compute_key(write.reference),
+        ),
+        predecessor_key: first_write.and_then(|write| write.after).map(compute_key),
+    })
 }
 
 fn classify_operation(operation: &Operation) -> RequestKind {

@@ -20,8 +20,6 @@ const READ_HANDICAP: Duration = Duration::from_millis(200);
 const MIN_SHARE: usize = 16;
 /// A volume's further requests are refused. The memory budget bounds the sum of all volumes.
 const MAX_EXCESS_COUNT: usize = 4096;
-/// A request that has waited this long is dropped: its device has probably given up.
-const MAX_WAIT: Duration = Duration::from_secs(3);
 
 /// The hash of a volume's name.
 pub type VolumeKey = u64;
@@ -81,21 +79,17 @@ impl<T> RequestQueue<T> {
         self.fill_share(volume, now);
     }
 
-    /// Removes the request that is to start next, and drops the expired ones before it.
+    /// Removes the request that is to start next.
     pub fn pop_entry(&mut self, now: Instant) -> Option<Entry<T>> {
-        loop {
-            let [write_time, read_time] = self.shared.each_ref().map(|it| Some(it.front()?.0));
-            let is_write = write_time.is_some_and(|write_time| {
-                read_time.is_none_or(|read_time| write_time <= read_time + READ_HANDICAP)
-            });
-            let kind = if is_write { RequestKind::Write } else { RequestKind::Read };
-            let (_, entry) = self.shared[kind as usize].pop_front()?;
-            self.volumes.get_mut(&entry.volume).expect("the entry is counted").shared_count -= 1;
-            self.fill_share(entry.volume, now);
-            if now.saturating_duration_since(entry.arrival_time) <= MAX_WAIT {
-                return Some(entry);
-            }
-        }
+        let [write_time, read_time] = self.shared.each_ref().map(|queue| Some(queue.front()?.0));
+        let is_write = write_time.is_some_and(|write_time| {
+            read_time.is_none_or(|read_time| write_time <= read_time + READ_HANDICAP)
+        });
+        let kind = if is_write { RequestKind::Write } else { RequestKind::Read };
+        let (_, entry) = self.shared[kind as usize].pop_front()?;
+        self.volumes.get_mut(&entry.volume).expect("the entry is counted").shared_count -= 1;
+        self.fill_share(entry.volume, now);
+        Some(entry)
     }
 
     /// Moves excess requests of `volume` to the shared queue, up to its share.

@@ -41,21 +41,18 @@ fn flooded_volume_keeps_its_order_and_hardly_delays_another() {
 }
 
 #[test]
-fn expired_and_abandoned_requests_use_no_start() {
+fn abandoned_requests_use_no_start_and_old_ones_are_kept() {
     let origin = Instant::now();
-    let (mut controller, now) = (Controller::new(origin), origin + Duration::from_secs(4));
+    let mut controller = Controller::new(origin);
     while controller.try_start_request() {}
-    for index in 0..40 {
-        let arrival_time = if index < 20 { origin } else { now };
-        controller.queue_request(create_entry(index, Write, arrival_time, index));
-    }
+    (0..40).for_each(|index| controller.queue_request(create_entry(index, Write, origin, index)));
     let mut offered = Vec::new();
-    let has_waiters = controller.start_round(now, |index| {
+    let has_waiters = controller.start_round(origin + Duration::from_secs(60), |index| {
         offered.push(index);
         index >= 30
     });
     assert!(has_waiters);
-    assert_eq!(offered, Vec::from_iter(20..38));
+    assert_eq!(offered, Vec::from_iter(0..38));
 }
 
 /// Returns whether wakes are limited while `volume_count` volumes keep 2,000 requests waiting.

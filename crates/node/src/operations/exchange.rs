@@ -26,11 +26,13 @@ use super::{
     guards::Guards,
     math_indexes::{claim_math_check, rebuild_math_indexes},
     outbox::{decide_writes, load_write},
-    recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
+    recording::{
+        RecordingBase, Recordings, check_before_recording, commit_without_recording, record_writes,
+    },
     retries::find_retried_writes,
     write::{Intent, Writer},
 };
-use crate::{prefetch::send_prefetch, sequencer::Decision};
+use crate::{admission::BacklogGuard, prefetch::send_prefetch, sequencer::Decision};
 
 /// The longest reservation of a device. A holder that disappears delays the volume by this much.
 const MAX_RESERVATION: Duration = Duration::from_secs(3);
@@ -76,11 +78,13 @@ pub(super) fn date_retry(
     Ok(bound_retry_creation(reference, age, context.node.clock.read_time_ms(), retention))
 }
 
-/// Serves `exchange`.
+/// Serves `exchange`. It drops `backlog_guard` once the writes are decided, since the rest can wait
+/// for a slow link.
 pub async fn run_exchange(
     context: &Context<'_>,
     volume_id: VolumeId,
     exchange: Exchange,
+    backlog_guard: Option<BacklogGuard>,
 ) -> Result<()> {
     let Exchange {
         writes,
@@ -147,6 +151,11 @@ pub async fn run_exchange(
             }
             loaded_writes.push(write);
         }
+        // Only with a ticket can a duplicate pass the original, which a reservation may delay.
+        let first_recorded = record_indexes.iter().min().filter(|_| ticket.is_none());
+        let first_recorded = first_recorded.and_then(|index| references.get(usize::from(*index)));
+        let lock = first_recorded.map(|reference| writer.lock_recording(reference.id));
+        let recording_guard = OptionFuture::from(lock).await;
         if !record_indexes.is_empty() {
             let base = RecordingBase {
                 lsn: record_lsn,
@@ -164,7 +173,15 @@ pub async fn run_exchange(
                 .await;
             }
             record_indexes.retain(|index| usize::from(*index) >= decisions.len());
-            if !record_indexes.is_empty() {
+            if !record_indexes.is_empty()
+                && check_before_recording(
+                    &writer,
+                    &mut loaded_writes,
+                    decisions.len(),
+                    &record_indexes,
+                )
+                .await
+            {
                 let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
                 recordings = Box::pin(record).await?;
             }
@@ -173,6 +190,7 @@ pub async fn run_exchange(
         decisions =
             decide_writes(context, &writer, decisions, loaded_writes, Guards::new(guards), ticket)
                 .await;
+        drop(recording_guard);
         refused_writes = list_refused_writes(references, &decisions);
         if let Some((ticket, ref reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
@@ -182,6 +200,7 @@ pub async fn run_exchange(
             }
         }
     }
+    drop(backlog_guard);
 
     let sync = sync.filter(|sync| !sync.only_if_refused || !refused_writes.is_empty());
     // The rebuild follows the device's writes, so that it makes none of them stale.

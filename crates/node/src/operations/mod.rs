@@ -19,7 +19,7 @@ use lazypage_core::{
 };
 use lazypage_shard::SnapshotView;
 
-use crate::{context::Context, prefetch::send_prefetch};
+use crate::{admission::BacklogGuard, context::Context, prefetch::send_prefetch};
 
 impl Context<'_> {
     /// Resolves a name from the applied state. A failure is confirmed linearizably.
@@ -70,11 +70,13 @@ pub async fn run_operation(
     context: &Context<'_>,
     volume: &VolumeRef,
     operation: Operation,
+    backlog_guard: Option<BacklogGuard>,
 ) -> Result<()> {
     let Context { shard, sink, .. } = *context;
     match operation {
         Operation::Exchange(exchange) => {
-            exchange::run_exchange(context, context.resolve_volume(volume).await?, exchange).await
+            let volume_id = context.resolve_volume(volume).await?;
+            exchange::run_exchange(context, volume_id, exchange, backlog_guard).await
         }
         Operation::Fetch { lsn, prefetch } => {
             let view = context.open_readable_snapshot(volume, lsn).await?;

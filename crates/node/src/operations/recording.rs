@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, script::Script,
+    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error, script::Script,
     wire::WriteRef,
 };
 use lazypage_executor::{RunMode, RunOptions};
@@ -95,6 +95,55 @@ async fn try_commit(
     }
     let Some(lsn) = writer.sequencer.match_head(base_lsn, ids) else { return Ok(None) };
     writer.try_decide_write(write.reference, write.digest, &write.intent, ticket, Some(lsn)).await
+}
+
+/// Returns whether the `writes` at `indexes` are to be recorded. The first `decided_count` writes
+/// have a decision. If not, this replaces their intents: each has succeeded before, or stays undecided.
+/// So a repeated request, or one whose predecessor is missing, runs no SQL.
+pub async fn check_before_recording(
+    writer: &Writer<'_>,
+    writes: &mut [LoadedWrite],
+    decided_count: usize,
+    indexes: &[u16],
+) -> bool {
+    let result = is_recording_needed(writer, writes, decided_count, indexes).await;
+    let (error, first_index) = match result {
+        Ok(true) => return true,
+        Ok(false) => (error!(Unavailable, "the outcome of a repeated write was not applied"), None),
+        Err(error) => (error, Some(decided_count)),
+    };
+    for (index, write) in writes.iter_mut().enumerate() {
+        if first_index == Some(index) {
+            // Its predecessors have had their timeout.
+            (write.after, write.requires) = (None, Vec::new());
+        }
+        if first_index.is_some() || indexes.iter().any(|other| usize::from(*other) == index) {
+            write.intent = Intent::Undecided(error.clone());
+        }
+    }
+    false
+}
+
+/// Waits for the predecessors of the write at `first_index`, and looks up those at `indexes`.
+async fn is_recording_needed(
+    writer: &Writer<'_>,
+    writes: &[LoadedWrite],
+    first_index: usize,
+    indexes: &[u16],
+) -> Result<bool> {
+    let Some(first_write) = writes.get(first_index) else { return Ok(false) };
+    for earlier in first_write.after.iter().chain(&first_write.requires) {
+        if writes[..first_index].iter().all(|write| write.reference.id != earlier.id) {
+            writer.wait_for_predecessor(*earlier).await?;
+        }
+    }
+    // The last write is the least likely to have an outcome. A refusal is sent with its recording.
+    for write in indexes.iter().rev().filter_map(|index| writes.get(usize::from(*index))) {
+        if !writer.has_succeeded(write.reference).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Records the `writes` at `indexes` on `base`, each with the earlier writes applied. Each then

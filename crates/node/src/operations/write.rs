@@ -9,7 +9,8 @@ use std::sync::{
 };
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes, error,
+    Digest, Error, ErrorKind, Lsn, Outcome, Result, TransactionId, VolumeId, bail,
+    count_memory_bytes, error,
     script::{Conflict, Script},
     wire::{PageCommit, WriteRef},
 };
@@ -23,7 +24,8 @@ use lazypage_shard::VolumeHead;
 
 use super::{Context, pages::prepare_pages};
 use crate::sequencer::{
-    Action, Decision, PreparedPages, Sequencer, TurnResult, WriteView, find_token_conflict,
+    Action, Decision, PreparedPages, RecordingGuard, Sequencer, TurnResult, WriteView,
+    find_token_conflict,
 };
 
 /// What a write asks for.
@@ -59,19 +61,38 @@ impl<'a> Writer<'a> {
         Ok(Self { context, volume_id, sequencer, uncharged_bytes: 0.into() })
     }
 
+    /// Returns the disposition of a write that is decided. An unknown outcome counts as a refusal.
+    async fn find_disposition(&self, reference: WriteRef) -> Result<Option<Disposition>> {
+        if let Some(disposition) = self.sequencer.find_decision(reference.id) {
+            return Ok(Some(disposition));
+        }
+        match self.context.shard.find_outcome(self.volume_id, reference).await {
+            Ok(lookup) => Ok(lookup.record.map(|record| Disposition::from(&record.outcome))),
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Ok(Some(Disposition::Refusal)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether the write has an applied outcome that is no refusal. It waits for a pending one.
+    pub async fn has_succeeded(&self, reference: WriteRef) -> Result<bool> {
+        let has_succeeded = self.find_disposition(reference).await? == Some(Disposition::Success);
+        if has_succeeded && self.sequencer.find_decision(reference.id).is_some() {
+            let applied = self.wait_until_applied(self.sequencer.get_head().outcome_count);
+            self.wait_in_queue(applied, || true).await?;
+        }
+        Ok(has_succeeded)
+    }
+
+    /// Waits until no other request is recording or deciding the write `id`, or for a timeout.
+    pub async fn lock_recording(&self, id: TransactionId) -> Option<RecordingGuard<'_>> {
+        self.wait_in_queue(self.sequencer.recording_locks.lock_write(id), || true).await
+    }
+
     /// Waits until an earlier write is decided, and returns its disposition.
     pub async fn wait_for_predecessor(&self, reference: WriteRef) -> Result<Disposition> {
-        if let Some(disposition) = self.sequencer.find_decision(reference.id) {
+        if let Some(disposition) = self.find_disposition(reference).await? {
             return Ok(disposition);
         }
-        let lookup = self.context.shard.find_outcome(self.volume_id, reference).await;
-        match lookup.map(|lookup| lookup.record) {
-            Ok(Some(record)) => return Ok(Disposition::from(&record.outcome)),
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                return Ok(Disposition::Refusal);
-            }
-            result => result?,
-        };
         let decision = self.sequencer.wait_for_decision(reference.id);
         let decision = self.wait_in_queue(decision, || self.sequencer.has_arrived(reference.id));
         decision.await.ok_or_else(|| {

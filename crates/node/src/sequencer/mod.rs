@@ -4,6 +4,7 @@
 //! those that remain. Short work runs in the [`Turn`] at once. For anything that waits, the turn is
 //! handed to the request. After any rejected entry the sequencer is replaced, with its pending pages.
 
+mod recording_locks;
 mod registry;
 mod row_check;
 mod row_lookup;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::{
+    recording_locks::{RecordingGuard, RecordingLocks},
     registry::Sequencers,
     row_check::{RowCheck, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
@@ -72,6 +74,7 @@ pub struct Sequencer {
     proposals: Mutex<Option<VecDeque<Pending<()>>>>,
     /// When a timer will next run the machine.
     timer: Mutex<Option<Time>>,
+    pub recording_locks: RecordingLocks,
 }
 
 /// The writes of one request, which count as arrived until this is dropped.
@@ -99,6 +102,7 @@ impl Sequencer {
             is_hot: AtomicBool::new(false),
             proposals: Mutex::new(None),
             timer: Mutex::new(None),
+            recording_locks: RecordingLocks::default(),
         })
     }
 
