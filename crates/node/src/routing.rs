@@ -19,7 +19,7 @@ use lazypage_shard::Shard;
 use lazypage_transport::{
     find_shard_id,
     peer::Responder,
-    server::{DeviceRequest, FrameSink, RequestContext, RequestHandler},
+    server::{DeviceRequest, FrameSink, HandshakeAttempt, RequestContext, RequestHandler},
     token::Claims,
 };
 use serde::{Deserialize, Serialize};
@@ -58,8 +58,8 @@ struct ForwardHeader {
 
 #[async_trait]
 impl RequestHandler for Node {
-    fn admit_handshake(&self, receive_delay: Duration) -> Result<(), Duration> {
-        self.admission.admit_handshake(receive_delay)
+    fn admit_handshake(&self, attempt: HandshakeAttempt) -> Result<(), Duration> {
+        self.admission.admit_handshake(attempt)
     }
 
     fn list_shard_leaders(&self) -> Vec<Vec<String>> {

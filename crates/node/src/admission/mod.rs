@@ -13,7 +13,7 @@ use lazypage_core::{
     page::compute_checksum,
     wire::{Operation, VolumeRef, WriteRef},
 };
-use lazypage_transport::batch::is_in_batch;
+use lazypage_transport::{batch::is_in_batch, server::HandshakeAttempt};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -85,12 +85,15 @@ impl Admission {
         self.tasks.lock().spawn_on(probe, runtime);
     }
 
-    /// Admits a device's handshake, or returns the delay before its next attempt. The socket has
-    /// not been empty for `receive_delay`.
-    pub fn admit_handshake(&self, receive_delay: Duration) -> Result<(), Duration> {
+    /// Admits a device's handshake, or returns the delay before its next attempt.
+    pub fn admit_handshake(&self, attempt: HandshakeAttempt) -> Result<(), Duration> {
         let mut controller = self.shared.controller.lock();
-        controller.record_delay(receive_delay.min(MAX_RECEIVE_DELAY));
-        controller.admit_wake(WakeSource::Handshake)
+        controller.record_delay(attempt.receive_delay.min(MAX_RECEIVE_DELAY));
+        controller.admit_wake(if attempt.is_retry {
+            WakeSource::Retry
+        } else {
+            WakeSource::Handshake
+        })
     }
 
     /// Admits a wake whose connection another node has accepted, or fails with `Overloaded`.

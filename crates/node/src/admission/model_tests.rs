@@ -16,6 +16,8 @@ const REQUESTS: [(RequestKind, f64); 3] =
     [(RequestKind::Read, 0.35), (RequestKind::Read, 0.1), (RequestKind::Write, 0.55)];
 /// The CPU time of a refusal, as a share of that of a wake.
 const REFUSAL_COST: f64 = 0.005;
+/// The longest delay that a client chooses after a refusal.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 const AWAKE_SECONDS: f64 = 10.0;
 const BURST_SECONDS: std::ops::Range<f64> = 10.0..40.0;
 const END_SECONDS: f64 = 65.0;
@@ -72,14 +74,16 @@ fn run_model(scenario: Scenario) -> Vec<Wake> {
                     if seconds > wake.start_seconds + AWAKE_SECONDS {
                         continue;
                     }
-                    let (delay, event) = match controller.admit_wake(WakeSource::Handshake) {
+                    let is_retry = !previous_delay.is_zero() && previous_delay < MAX_REFUSAL_DELAY;
+                    let source = if is_retry { WakeSource::Retry } else { WakeSource::Handshake };
+                    let (delay, event) = match controller.admit_wake(source) {
                         Ok(()) => (0.0, Event::Request { wake_index, request_index: 0 }),
                         Err(delay) => {
                             wake.was_refused = true;
                             seconds += REFUSAL_COST / capacity;
-                            let delay = delay.max(3 * previous_delay);
+                            let delay = delay.max(3 * previous_delay).min(MAX_REFUSAL_DELAY);
                             let factor =
-                                random.random_range(0.8..1.2) * random.random_range(1.0..2.0);
+                                random.random_range(0.8..1.2) * random.random_range(1.0..1.125);
                             let event = Event::Connect { wake_index, previous_delay: delay };
                             (delay.as_secs_f64() * factor, event)
                         }
@@ -164,20 +168,9 @@ fn goodput_stays_near_capacity_under_overload_and_the_node_recovers() {
             for scenario in list_scenarios(base_load, burst_load) {
                 let wakes = run_model(scenario);
                 check_goodput(scenario, &wakes, min_goodput);
-                if base_load < 0.7 {
-                    check_recovery(scenario, &wakes);
-                }
+                check_recovery(scenario, &wakes);
             }
         }
-    }
-}
-
-/// Expected to fail: see `journal/bugs/bug-t1-recovery-at-high-base-load.md`.
-#[test]
-#[should_panic(expected = "slow wake")]
-fn node_recovers_at_a_base_load_of_70_percent() {
-    for scenario in BURSTS.into_iter().flat_map(|(burst_load, _)| list_scenarios(0.7, burst_load)) {
-        check_recovery(scenario, &run_model(scenario));
     }
 }
 

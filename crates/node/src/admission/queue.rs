@@ -15,7 +15,8 @@ use std::{
 
 use tokio::time::Instant;
 
-const READ_HANDICAP: Duration = Duration::from_millis(200);
+/// A longer one gathers the requests of many wakes into bursts, which then recur every round trip.
+const READ_HANDICAP: Duration = Duration::from_millis(50);
 /// A volume may always have this many requests in the shared queue.
 const MIN_SHARE: usize = 16;
 /// A volume's further requests are refused. The memory budget bounds the sum of all volumes.

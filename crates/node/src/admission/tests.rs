@@ -21,11 +21,11 @@ fn drain_queue<T>(queue: &mut RequestQueue<T>, now: Instant) -> Vec<T> {
 #[test]
 fn write_passes_recent_reads_but_does_not_starve_them() {
     let (mut queue, origin) = (RequestQueue::default(), Instant::now());
-    for (kind, arrival_ms) in [(Read, 0), (Write, 100), (Read, 150), (Write, 300), (Write, 400)] {
+    for (kind, arrival_ms) in [(Read, 0), (Write, 25), (Read, 40), (Write, 75), (Write, 100)] {
         let arrival_time = origin + Duration::from_millis(arrival_ms);
         queue.push_entry(create_entry(arrival_ms, kind, arrival_time, arrival_ms));
     }
-    assert_eq!(drain_queue(&mut queue, origin + Duration::from_secs(1)), [100, 0, 300, 150, 400]);
+    assert_eq!(drain_queue(&mut queue, origin + Duration::from_secs(1)), [25, 0, 75, 40, 100]);
 }
 
 #[test]
@@ -102,6 +102,24 @@ fn forwarded_wakes_come_before_handshakes_and_are_limited_too() {
     limiter.finish_period(PERIOD, TARGET_DELAY);
     assert!(!limiter.admit_wake(WakeSource::Handshake));
     assert!(limiter.admit_wake(WakeSource::Forward));
+}
+
+#[test]
+fn retries_get_only_the_capacity_that_first_attempts_leave() {
+    let count_retries = |first_count: usize| {
+        let mut limiter = WakeLimiter::default();
+        (0..400).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
+        limiter.finish_period(Duration::from_secs(1), 2 * TARGET_DELAY);
+        let mut retry_count = 0;
+        for _ in 0..20 {
+            limiter.finish_period(PERIOD, TARGET_DELAY / 2);
+            retry_count += (0..100).filter(|_| limiter.admit_wake(WakeSource::Retry)).count();
+            (0..first_count).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
+        }
+        retry_count
+    };
+    let counts = [0, 8, 16].map(count_retries);
+    assert!(counts[0] > counts[1] + 100 && counts[1] > counts[2] + 100, "{counts:?}");
 }
 
 #[tokio::test]

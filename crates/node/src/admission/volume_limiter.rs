@@ -19,6 +19,9 @@ const TARGET_WAIT_SECONDS: f64 = 1.0;
 const MIN_ADMITTED_COUNT: f64 = 256.0;
 /// Reads are deferred at this multiple of the limit, since devices must sync to resolve conflicts.
 const READ_LIMIT_FACTOR: f64 = 2.0;
+/// Deferred requests return at this share of the volume's rate. New ones fill the rest, which corrects
+/// the errors of that estimate.
+const DEFERRED_SHARE: f64 = 0.85;
 /// With fewer admitted requests, the rate of a volume shows its load and not its capacity.
 const MIN_BUSY_COUNT: usize = 32;
 /// The requests per second that are assumed until a volume has been busy.
@@ -27,8 +30,8 @@ const INITIAL_RATE: f64 = 1000.0;
 const MEAN_SECONDS: f64 = 1.0;
 /// A longer period was a pause of the process, and says nothing about a rate.
 const MAX_PERIOD: Duration = Duration::from_millis(500);
-/// Well below a client's default timeout. The rest of a longer backlog waits in the node.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Half of a client's default timeout. The rest of a longer backlog waits in the node.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// Covers the rounding of `retry_after`, and a device's fast clock.
 const EARLY_TOLERANCE: Duration = Duration::from_millis(50);
 /// A device that returns at its next wake, this long after its due time, keeps its position.
@@ -92,7 +95,8 @@ impl VolumeLoad {
         }
         // The volume must still have work when the first deferred request returns.
         let drain_time = now + Duration::from_secs_f64((admitted_count - limit / 2.0) / self.rate);
-        let next_time = self.latest_due_time + Duration::from_secs_f64(1.0 / self.rate);
+        let next_time =
+            self.latest_due_time + Duration::from_secs_f64(1.0 / (DEFERRED_SHARE * self.rate));
         self.latest_due_time = next_time.max(drain_time).min(now + MAX_RETRY_DELAY);
         if self.due_times.len() < MAX_DEFERRED_COUNT {
             self.due_times.insert(arrival.key, self.latest_due_time);

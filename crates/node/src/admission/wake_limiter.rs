@@ -27,6 +27,11 @@ const DOUBLING_SECONDS: f64 = 1.0;
 const RELEASE_SECONDS: f64 = 1.0;
 /// Unused credit is kept for this long, since arrivals are uneven.
 const BURST_SECONDS: f64 = 0.25;
+/// The values of [`TARGET_DELAY`], [`DOUBLING_SECONDS`] and [`BURST_SECONDS`] for retries. A backlog of
+/// those drains without a queue, so that new wakes have their normal latency meanwhile.
+const RETRY_TARGET_DELAY: Duration = Duration::from_millis(20);
+const RETRY_DOUBLING_SECONDS: f64 = 4.0;
+const RETRY_BURST_SECONDS: f64 = 0.1;
 /// The wakes per second that are always admitted.
 const MIN_RATE: f64 = 10.0;
 /// The delay of a retry when the node refuses as many wakes as it can serve.
@@ -40,6 +45,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(2500);
 pub enum WakeSource {
     /// A device asks for a handshake.
     Handshake,
+    /// It asks again after a refusal. It has less time left, and gets only spare capacity.
+    Retry,
     /// Another node has already spent a handshake on it, so it may overdraw the credit.
     Forward,
 }
@@ -62,6 +69,8 @@ struct Limit {
     rate: f64,
     /// The wakes that may start now.
     credit: f64,
+    /// The same for retries. Every admitted wake uses it up, so they get what first attempts leave.
+    retry_credit: f64,
     /// For how long the delay has been below [`IDLE_DELAY`]. A short excess only reduces it.
     idle_seconds: f64,
     /// The part of `idle_seconds` since the last refusal.
@@ -77,15 +86,17 @@ impl WakeLimiter {
     pub fn admit_wake(&mut self, source: WakeSource) -> bool {
         if let Some(limit) = &mut self.limit {
             let overdraft = match source {
-                WakeSource::Handshake => 0.0,
+                WakeSource::Handshake | WakeSource::Retry => 0.0,
                 WakeSource::Forward => limit.capacity * BURST_SECONDS,
             };
-            if limit.credit + overdraft < 1.0 {
+            let is_retry = source == WakeSource::Retry;
+            if limit.credit + overdraft < 1.0 || (is_retry && limit.retry_credit < 1.0) {
                 limit.unrefused_seconds = 0.0;
                 self.refused_count += 1;
                 return false;
             }
             limit.credit -= 1.0;
+            limit.retry_credit -= 1.0;
         }
         self.admitted_count += 1;
         true
@@ -117,6 +128,7 @@ impl WakeLimiter {
                 mean_seconds: MIN_MEAN_SECONDS,
                 rate: self.recent_rate,
                 credit: self.recent_rate * BURST_SECONDS,
+                retry_credit: 0.0,
                 idle_seconds: 0.0,
                 unrefused_seconds: 0.0,
             });
@@ -134,10 +146,17 @@ impl WakeLimiter {
             limit.idle_seconds *= if delay > TARGET_DELAY { 0.0 } else { 0.8 };
             limit.unrefused_seconds = 0.0;
         }
-        let correction = (TARGET_DELAY.as_secs_f64() - delay.as_secs_f64()) / DRAIN_SECONDS;
-        let growth = (limit.idle_seconds / DOUBLING_SECONDS).exp2();
-        limit.rate = (limit.capacity * (1.0 + correction)).max(MIN_RATE) * growth;
+        let compute_rate = |target_delay: Duration, doubling_seconds: f64| {
+            let correction = (target_delay.as_secs_f64() - delay.as_secs_f64()) / DRAIN_SECONDS;
+            let growth = (limit.idle_seconds / doubling_seconds).exp2();
+            (limit.capacity * (1.0 + correction)).max(MIN_RATE) * growth
+        };
+        let retry_rate = compute_rate(RETRY_TARGET_DELAY, RETRY_DOUBLING_SECONDS);
+        limit.rate = compute_rate(TARGET_DELAY, DOUBLING_SECONDS);
         limit.credit = (limit.credit + limit.rate * seconds).min(limit.rate * BURST_SECONDS);
+        let max_credit = (retry_rate * RETRY_BURST_SECONDS).max(2.0);
+        limit.retry_credit =
+            (limit.retry_credit + retry_rate * seconds).clamp(-max_credit, max_credit);
         self.limit.take_if(|limit| limit.unrefused_seconds >= RELEASE_SECONDS);
     }
 }

@@ -468,12 +468,14 @@ impl ConnectionPool {
             true => Tunnel::find(&self.options.build_proxy_matcher(), endpoint)?,
             false => None,
         };
-        let (previous_address, was_refused) = {
+        let (previous_address, refusal_delay) = {
             let state = self.state.lock();
-            (state.addresses.get(&target).copied(), state.refusal.is_some())
+            (state.addresses.get(&target).copied(), state.refusal.map(|(_, delay)| delay))
         };
+        // After the longest delay it competes with first attempts again, so that no device starves.
+        let is_retry = refusal_delay.is_some_and(|delay| delay < MAX_REFUSAL_DELAY);
         // A request and its copies would be more datagrams for an overloaded node to discard.
-        let request = request.filter(|_| !was_refused);
+        let request = request.filter(|_| refusal_delay.is_none());
         let (key, rtt) = {
             let memory = self.memory.lock();
             (memory.get_key(), memory.get_rtt())
@@ -496,7 +498,7 @@ impl ConnectionPool {
                     self.post_quantum,
                     options,
                     counters,
-                    rtt,
+                    quic::PreviousAttempts { rtt, is_retry },
                     early_request,
                 )
                 .await

@@ -36,6 +36,14 @@ const LONG_BULK_UPLOAD_BYTES: usize = 3 << 10;
 /// A caller that states no length probably waits for this much of its reply.
 const MIN_EXPECTED_REPLY_BYTES: usize = 2500;
 
+/// What earlier connection attempts have shown.
+#[derive(Clone, Copy)]
+pub(super) struct PreviousAttempts {
+    pub rtt: Option<Duration>,
+    /// Whether a node has refused the last one, so that this one is to yield to first attempts.
+    pub is_retry: bool,
+}
+
 /// With `early_request`, the first flight carries that request, encrypted to that key.
 pub(super) async fn connect_quic(
     address: SocketAddr,
@@ -43,13 +51,14 @@ pub(super) async fn connect_quic(
     post_quantum: bool,
     options: &TransportOptions,
     counters: Arc<ByteCounters>,
-    rtt: Option<Duration>,
+    PreviousAttempts { rtt, is_retry }: PreviousAttempts,
     early_request: Option<(ServerKey, &EncodedRequest)>,
 ) -> Result<Box<dyn Connection>> {
     let early_request = early_request
         .and_then(|(key, request)| Some((key, request, request.encode_for_first_flight()?)));
     let first_flight = FirstFlight {
         rtt,
+        is_retry,
         request: early_request.as_ref().map(|(_, request, encoded)| {
             let reply_bytes = request.expected_reply_bytes.max(MIN_EXPECTED_REPLY_BYTES);
             ([&[FLAG_KEEP][..], encoded].concat().into(), reply_bytes)

@@ -23,7 +23,7 @@ use super::driver::{Driver, Transmitter};
 use super::flight::MIN_PROTECTED_RTT;
 use super::inbox::{Inbox, Work};
 use super::parity::ParityDecoder;
-use super::refusal::{InitialId, WakeGate};
+use super::refusal::{InitialId, WakeGate, create_initial_id};
 use super::repeater::FlightRepeater;
 use super::tick::TickController;
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
@@ -70,6 +70,8 @@ pub(crate) struct FirstFlight {
     pub rtt: Option<Duration>,
     /// The content of a stream to send in 0-RTT packets, and the expected length of its reply.
     pub request: Option<(Bytes, usize)>,
+    /// See [`HandshakeAttempt::is_retry`](super::HandshakeAttempt::is_retry).
+    pub is_retry: bool,
 }
 
 /// Dropping an endpoint closes its connections, and tells their peers.
@@ -133,7 +135,8 @@ impl QuicEndpoint {
         address: SocketAddr,
         first_flight: FirstFlight,
     ) -> io::Result<(Arc<QuicConnection>, Option<QuicStream>)> {
-        let id = ConnectionId::new(self.initial_id.insert(rand::random()));
+        let id =
+            ConnectionId::new(self.initial_id.insert(create_initial_id(first_flight.is_retry)));
         config.initial_dst_cid_provider(Arc::new(move || id));
         let (handle, protocol) = (self.protocol)
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)

@@ -32,6 +32,8 @@ pub(crate) use endpoint::{Admission, ConnectionHandler, Listener};
 pub(crate) use endpoint::{FirstFlight, QuicEndpoint};
 pub(crate) use http3::{HTTP3_ALPN, Http3Selected};
 #[cfg(feature = "server")]
+pub use refusal::HandshakeAttempt;
+#[cfg(feature = "server")]
 pub(crate) use refusal::WakeGate;
 pub(crate) use socket::Socket;
 pub(crate) use stream::{QuicStream, StreamInput};

@@ -3,6 +3,8 @@
 //!
 //! A refusal is a Version Negotiation packet (RFC 9000, section 17.2.1) whose only version states
 //! the retry delay. It is as unauthenticated as QUIC's own refusal: both need the connection id.
+//!
+//! A client that repeats a refused attempt says so in that id.
 
 use std::time::Duration;
 
@@ -10,6 +12,8 @@ use std::time::Duration;
 pub(super) const INITIAL_ID_BYTES: usize = 20;
 /// The high half of the version. The low half is the delay in milliseconds.
 const VERSION_PREFIX: [u8; 2] = *b"LP";
+/// Starts the id of a retry. The other 16 bytes stay random.
+const RETRY_ID_PREFIX: [u8; 4] = *b"LPre";
 const REFUSAL_HEADER: [u8; 7] = [0xC0, 0, 0, 0, 0, 0, INITIAL_ID_BYTES as u8];
 const REMEMBERED_REFUSAL_COUNT: usize = 1 << 14;
 /// The second one replaces a lost first one.
@@ -17,8 +21,26 @@ const MAX_RESPONSE_COUNT: u8 = 2;
 
 pub(super) type InitialId = [u8; INITIAL_ID_BYTES];
 
-/// Takes the time for which the socket has had a backlog. An error is the delay before a retry.
-pub(crate) type AdmitWake = Box<dyn Fn(Duration) -> Result<(), Duration> + Send>;
+/// What a node knows of a handshake before any cryptography.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HandshakeAttempt {
+    /// How long the UDP socket has had a backlog, beyond its tick. It is zero for HTTPS.
+    pub receive_delay: Duration,
+    /// Whether a node has recently refused this client. Only native clients state that, over QUIC.
+    pub is_retry: bool,
+}
+
+/// An error is the delay before a retry.
+pub(crate) type AdmitWake = Box<dyn Fn(HandshakeAttempt) -> Result<(), Duration> + Send>;
+
+/// Returns a random id for a client's first flight.
+pub(super) fn create_initial_id(is_retry: bool) -> InitialId {
+    let mut id: InitialId = rand::random();
+    if is_retry {
+        id[..RETRY_ID_PREFIX.len()].copy_from_slice(&RETRY_ID_PREFIX);
+    }
+    id
+}
 
 /// Asks for one decision per connection, however many copies of its first flight arrive.
 pub(crate) struct WakeGate {
@@ -59,7 +81,8 @@ impl WakeGate {
         }
         let slot = &mut self.refusals[id_hash as usize % REMEMBERED_REFUSAL_COUNT];
         if slot.is_none_or(|refusal| refusal.id_hash != id_hash) {
-            let Err(delay) = (self.admit_wake)(receive_delay) else {
+            let is_retry = id.starts_with(&RETRY_ID_PREFIX);
+            let Err(delay) = (self.admit_wake)(HandshakeAttempt { receive_delay, is_retry }) else {
                 self.latest_admitted_hash = Some(id_hash);
                 return None;
             };
@@ -133,5 +156,15 @@ mod tests {
         assert_eq!(screen_flight([1; 20], 1200), Screening::Drop);
         assert!(gate.is_admitted(&[2; 20], Duration::ZERO));
         assert!(!gate.is_admitted(&[1; 20], Duration::ZERO));
+    }
+
+    #[test]
+    fn id_shows_whether_an_attempt_is_a_retry() {
+        let refuse_retry =
+            |attempt: HandshakeAttempt| if attempt.is_retry { Err(Duration::ZERO) } else { Ok(()) };
+        let mut gate = WakeGate::new(Box::new(refuse_retry));
+        for is_retry in [false, true] {
+            assert_eq!(gate.is_admitted(&create_initial_id(is_retry), Duration::ZERO), !is_retry);
+        }
     }
 }

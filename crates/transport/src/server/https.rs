@@ -33,7 +33,7 @@ use super::http3::build_alternative_service;
 use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
 use super::session::Session;
 use super::stall_monitor::StallMonitor;
-use super::{FrameSink, RequestContext};
+use super::{FrameSink, HandshakeAttempt, RequestContext};
 use crate::listener::accept_connections;
 use crate::tls::REFUSAL_ALERT;
 
@@ -77,7 +77,7 @@ async fn serve_connection(
     service: Arc<RequestService>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    if service.handler.admit_handshake(Duration::ZERO).is_err() {
+    if service.handler.admit_handshake(HandshakeAttempt::default()).is_err() {
         return timeout(REFUSAL_TIMEOUT, refuse_connection(socket)).await?;
     }
     let ((reader, writer), received_bytes) = (socket.into_split(), Arc::<AtomicUsize>::default());

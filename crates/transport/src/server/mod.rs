@@ -30,6 +30,7 @@ pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 use crate::QuicTuning;
 pub use crate::first_flight::FirstFlightKeys;
 use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};
+pub use crate::quic::HandshakeAttempt;
 use crate::quic::Socket;
 use crate::tls::build_crypto_provider;
 

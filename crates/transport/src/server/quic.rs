@@ -79,7 +79,7 @@ impl QuicServer {
             let (server, handler) = (self.clone(), self.service.handler.clone());
             let listener = Listener {
                 admit_connection: Box::new(move |incoming| server.admit_connection(incoming)),
-                gate: WakeGate::new(Box::new(move |delay| handler.admit_handshake(delay))),
+                gate: WakeGate::new(Box::new(move |attempt| handler.admit_handshake(attempt))),
                 inboxes: inboxes.clone(),
                 endpoint_index,
                 batch: Batch::new(tokio::runtime::Handle::current()),

@@ -14,7 +14,7 @@ use lazypage_core::{Error, Result, bail, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::session::Session;
-use super::{DeviceServerConfig, FirstFlightKeys};
+use super::{DeviceServerConfig, FirstFlightKeys, HandshakeAttempt};
 use crate::first_flight::is_replay_safe;
 use crate::hints::{DatedKey, Hints, hash_endpoint};
 use crate::token::Claims;
@@ -59,9 +59,8 @@ impl DeviceRequest {
 #[async_trait]
 pub trait RequestHandler: Send + Sync + 'static {
     /// Admits a QUIC or TLS handshake, or returns the delay before a retry. A refusal costs far less than a handshake,
-    /// and the client reports it as `Overloaded`. `receive_delay` is how long the UDP socket has had
-    /// a backlog, beyond its tick; it is zero for HTTPS.
-    fn admit_handshake(&self, _receive_delay: Duration) -> Result<(), Duration> {
+    /// and the client reports it as `Overloaded`.
+    fn admit_handshake(&self, _attempt: HandshakeAttempt) -> Result<(), Duration> {
         Ok(())
     }
 

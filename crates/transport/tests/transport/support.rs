@@ -18,8 +18,8 @@ use lazypage_sim::link::Link;
 use lazypage_transport::keys::{generate_keys, read_device_roots};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::server::{
-    DeviceRequest, DeviceServer, DeviceServerConfig, FirstFlightKeys, FrameSink, RequestContext,
-    RequestHandler,
+    DeviceRequest, DeviceServer, DeviceServerConfig, FirstFlightKeys, FrameSink, HandshakeAttempt,
+    RequestContext, RequestHandler,
 };
 use lazypage_transport::token::Claims;
 use lazypage_transport::{
@@ -78,7 +78,7 @@ pub struct ScriptedHandler {
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
-    fn admit_handshake(&self, _receive_delay: Duration) -> Result<(), Duration> {
+    fn admit_handshake(&self, _attempt: HandshakeAttempt) -> Result<(), Duration> {
         self.connection_count.fetch_add(1, SeqCst);
         if self.refuses_connections.load(SeqCst) { Err(REFUSAL_DELAY) } else { Ok(()) }
     }
