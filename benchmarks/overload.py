@@ -5,7 +5,7 @@ Usage: overload.py [OPTION...] volume|neighbors|wakes
 
 volume     One volume's goodput at several multiples of its capacity, with --writers devices.
 neighbors  The p99 of 20 other volumes of that node: alone, and beside such a volume.
-wakes      The cluster's completed wakes per second in a burst, and the time until its p99 is normal.
+wakes      The completed wakes per second in a burst, and the time until the p99 is normal again.
 
 Each scenario first runs the loads of --loads, as multiples of --capacity. The highest goodput of
 those is the capacity. Then it offers three times that. It needs Linux. The nodes and stores use
@@ -151,11 +151,12 @@ def measure_volume(options: argparse.Namespace, rate: float, other_tables: str =
     report = run_workload(options, format_writers(options, rate) + other_tables, end_s)
     report["goodput"] = compute_rate(report["commits_by_second"], start_s, end_s)
     writers = [report["groups"][f"{link}_writers"] for link in ["bad", "lte"]]
+    worst_ratio = min(group["min_device_completion_ratio"] for group in writers)
     print(
         f"{rate:.0f} writes/s offered: {report['goodput']:.0f} commits/s,",
         f"{report['total']['conflict_rate']:.0%} conflicts. Completed on the bad link and on LTE:",
         *(f"{group['write_completion_ratio']:.0%}" for group in writers),
-        f"and by the worst device: {min(row['min_device_completion_ratio'] for row in writers):.0%}",
+        f"and by the worst device: {worst_ratio:.0%}",
         flush=True,
     )
     return report
@@ -193,7 +194,8 @@ def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
             )
             second = second or float("inf")
             print(
-                f"{name}: {percentile} {first:.1f} ms alone, {second:.1f} ms beside it ({second / first - 1:+.0%})"
+                f"{name}: {percentile} {first:.1f} ms alone, {second:.1f} ms beside it",
+                f"({second / first - 1:+.0%})",
             )
 
 
