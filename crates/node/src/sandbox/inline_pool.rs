@@ -33,7 +33,7 @@ impl InlinePool {
                 .or(workers.len().checked_sub(1));
             index.map(|index| workers.remove(index).0)
         };
-        let mut worker = idle.map_or_else(InlineWorker::start, Ok)?;
+        let mut worker = idle.map_or_else(|| InlineWorker::start(None), Ok)?;
         worker.record_volume(volume_id);
         Ok(worker)
     }
@@ -53,7 +53,7 @@ impl InlinePool {
         if workers.is_empty() {
             drop(workers);
             // The next script reports a failure.
-            _ = InlineWorker::start().map(|worker| self.release_worker(worker));
+            _ = InlineWorker::start(None).map(|worker| self.release_worker(worker));
         }
     }
 }

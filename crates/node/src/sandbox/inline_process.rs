@@ -17,6 +17,7 @@ use super::{
     heap_limit::{get_heap_growth, limit_heap},
     inline::MAX_CPU_TIME,
     inline_worker::IDLE_CONNECTION_COUNT,
+    pipes::WorkerDescriptors,
     protocol::{InlineJob, NodeMessage, WorkerEvent},
     remote_source::{Channel, RemoteSource},
     worker_process::{convert_execution, replace_cpu_timer, run_on_connection},
@@ -30,8 +31,10 @@ const MAX_RETAINED_BYTES: isize = 32 << 20;
 /// By [`InlineJob::connection_id`]. A dropped one returns to its pool.
 type KeptConnections<'a> = BTreeMap<u64, PooledConnection<'a, RemoteSource>>;
 
-/// Runs the jobs of `channel` until its node has gone.
-pub fn serve_inline_jobs(channel: &Arc<Mutex<Channel>>) -> Result<std::convert::Infallible> {
+/// Runs jobs until the node has gone.
+pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert::Infallible> {
+    let WorkerDescriptors { reader, writer, shared_memory: _shared_memory } = descriptors;
+    let channel = &Arc::new(Mutex::new(Channel::new(reader, writer)));
     load_code()?;
     let pool = ConnectionPool::with_capacity(IDLE_CONNECTION_COUNT);
     let mut kept_connections = KeptConnections::new();

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{BufReader, Write},
-    os::unix::{net::UnixStream, process::ExitStatusExt},
+    os::{fd::BorrowedFd, unix::process::ExitStatusExt},
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,19 +12,19 @@ use std::{
 };
 
 use lazypage_core::{Result, VolumeId};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::process::Child;
 
 use super::{
+    pipes::NodePipes,
     protocol::{
-        NodeMessage, SOCKET_BUFFER_BYTES, WorkerMessage, decode_message, encode_message, read_body,
+        NodeMessage, READ_BUFFER_BYTES, WorkerMessage, decode_message, encode_message, read_body,
     },
     worker::{describe_start_failure, is_simulated, start_process},
     worker_process::INLINE_ARGUMENT,
 };
 
 /// The CPU limit does not end a worker that is stopped, or gets no processor.
-const SOCKET_TIMEOUT: Duration = Duration::from_secs(2);
+const PIPE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A worker keeps this many connections with their page caches.
 const MAX_KEPT_CONNECTION_COUNT: usize = 16;
 /// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
@@ -37,7 +37,9 @@ pub type ConnectionId = Arc<u64>;
 /// Dropping it kills the process.
 pub struct InlineWorker {
     process: Child,
-    socket: BufReader<UnixStream>,
+    pipes: BufReader<NodePipes>,
+    /// The only processor that it may run on.
+    processor: Option<usize>,
     /// Newest first.
     kept_connections: VecDeque<Weak<u64>>,
     /// The volumes for which it probably has a connection, newest first.
@@ -45,15 +47,17 @@ pub struct InlineWorker {
 }
 
 impl InlineWorker {
-    pub fn start() -> Result<Self> {
+    fn new(process: Child, pipes: NodePipes) -> Self {
+        let pipes = BufReader::with_capacity(READ_BUFFER_BYTES, pipes);
+        let (processor, kept_connections, recent_volumes) = Default::default();
+        Self { process, pipes, processor, kept_connections, recent_volumes }
+    }
+
+    pub fn start(shared_memory: Option<BorrowedFd<'_>>) -> Result<Self> {
         let start = || {
             let (process, socket) = start_process(&[INLINE_ARGUMENT])?;
-            let timeout = (!is_simulated()).then_some(SOCKET_TIMEOUT);
-            socket.set_read_timeout(timeout)?;
-            socket.set_write_timeout(timeout)?;
-            let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
-            let (kept_connections, recent_volumes) = Default::default();
-            Ok(Self { process, socket, kept_connections, recent_volumes })
+            let timeout = (!is_simulated()).then_some(PIPE_TIMEOUT);
+            Ok(Self::new(process, NodePipes::connect(&socket, shared_memory, timeout)?))
         };
         metrics::counter!("lazypage_inline_workers_started_total").increment(1);
         start().map_err(describe_start_failure)
@@ -94,21 +98,42 @@ impl InlineWorker {
         id
     }
 
+    /// Makes the worker run on the processor that the calling thread is about to leave idle. Waking
+    /// another processor instead costs several times the CPU time of the whole round trip.
+    #[cfg(target_os = "linux")]
+    fn move_to_current_processor(&mut self) {
+        use rustix::{
+            process::Pid,
+            thread::{CpuSet, sched_getcpu, sched_setaffinity},
+        };
+
+        let processor = sched_getcpu();
+        if self.processor.replace(processor) != Some(processor)
+            && processor < CpuSet::MAX_CPU
+            && let Some(pid) = self.process.id().and_then(|id| Pid::from_raw(id as i32))
+        {
+            let mut processors = CpuSet::new();
+            processors.set(processor);
+            // The worker still runs if this is not permitted.
+            _ = sched_setaffinity(Some(pid), &processors);
+        }
+    }
+
     /// Sends `message`, and blocks until the reply. After `None`, the worker must be dropped.
     pub fn exchange_message(&mut self, message: &NodeMessage<'_>) -> Option<WorkerMessage> {
-        self.socket.get_mut().write_all(&encode_message(message).ok()?).ok()?;
-        decode_message(&read_body(&mut self.socket, MAX_REPLY_BYTES).ok()?).ok()
+        #[cfg(target_os = "linux")]
+        self.move_to_current_processor();
+        self.pipes.get_mut().write_all(&encode_message(message).ok()?).ok()?;
+        decode_message(&read_body(&mut self.pipes, MAX_REPLY_BYTES).ok()?).ok()
     }
 
     /// After a failed exchange, returns whether a signal that no script can cause has ended the process.
     pub fn was_killed(&mut self) -> bool {
-        // A hang-up is reported without being requested.
-        let mut sockets = [PollFd::new(self.socket.get_ref(), PollFlags::empty())];
-        if poll(&mut sockets, Some(&Timespec::default())) != Ok(1) {
+        if !self.pipes.get_ref().is_closed() {
             return false;
         }
-        // The kernel closes the socket just before it reports the exit.
-        for _ in 0..SOCKET_TIMEOUT.as_millis() {
+        // The kernel closes the pipes just before it reports the exit.
+        for _ in 0..PIPE_TIMEOUT.as_millis() {
             match self.process.try_wait() {
                 Ok(Some(status)) => {
                     return matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
@@ -123,7 +148,7 @@ impl InlineWorker {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::OwnedFd;
+    use std::os::{fd::OwnedFd, unix::net::UnixStream};
 
     use super::*;
 
@@ -131,14 +156,13 @@ mod tests {
     async fn kill_is_distinguished_from_the_signals_of_a_script() {
         for (signal, expected) in [("KILL", true), ("PROF", false)] {
             let (socket, worker_socket) = UnixStream::pair().unwrap();
+            let pipes = NodePipes::connect(&socket, None, None).unwrap();
             let process = tokio::process::Command::new("sh")
                 .args(["-c", &format!("kill -{signal} $$")])
                 .stdin(OwnedFd::from(worker_socket))
                 .spawn()
                 .unwrap();
-            let (kept_connections, recent_volumes) = Default::default();
-            let socket = BufReader::new(socket);
-            let mut worker = InlineWorker { process, socket, kept_connections, recent_volumes };
+            let mut worker = InlineWorker::new(process, pipes);
             assert!(worker.exchange_message(&NodeMessage::ReadMorePages).is_none());
             assert_eq!(worker.was_killed(), expected, "{signal}");
         }

@@ -13,6 +13,7 @@ mod inline_process;
 mod inline_worker;
 mod job;
 mod penalties;
+mod pipes;
 mod protocol;
 mod remote_source;
 mod session;

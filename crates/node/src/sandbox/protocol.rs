@@ -15,7 +15,7 @@ use super::{PageList, ScriptResult};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// A message up to this size takes one system call to read.
-pub const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+pub const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// One script, and the snapshot that it runs on.
 #[derive(Serialize, Deserialize)]

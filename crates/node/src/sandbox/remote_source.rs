@@ -1,9 +1,9 @@
-//! A worker's socket, and the page source that reads through it.
+//! A worker's channel to its node, and the page source that reads through it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    fs::File,
     io::{BufReader, Write},
-    os::unix::net::UnixStream,
     sync::Arc,
     time::Duration,
 };
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::{
     protocol::{
-        Job, NodeMessage, SOCKET_BUFFER_BYTES, WorkerEvent, WorkerMessage, decode_message,
+        Job, NodeMessage, READ_BUFFER_BYTES, WorkerEvent, WorkerMessage, decode_message,
         encode_message, read_body,
     },
     worker_process::replace_cpu_timer,
@@ -23,9 +23,10 @@ use super::{
 /// Two, so that a read of an interior page does not drop the leaves that were read ahead.
 const KEPT_BATCH_COUNT: usize = 2;
 
-/// The worker's end of the socket.
+/// The worker's end of its socket or pipes.
 pub struct Channel {
-    socket: BufReader<UnixStream>,
+    reader: BufReader<File>,
+    writer: File,
     /// For the next message.
     read_indexes: Vec<PageIndex>,
     /// Those of the running job.
@@ -33,9 +34,10 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(socket: UnixStream) -> Self {
+    pub fn new(reader: File, writer: File) -> Self {
         Self {
-            socket: BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket),
+            reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
+            writer,
             read_indexes: Vec::new(),
             row_fates: None,
         }
@@ -47,11 +49,11 @@ impl Channel {
         let requested_rowids =
             finished_fates.map(|fates| fates.take_requested_rowids()).unwrap_or_default();
         let message = encode_message(&WorkerMessage { read_indexes, requested_rowids, event })?;
-        Ok(self.socket.get_mut().write_all(&message)?)
+        Ok(self.writer.write_all(&message)?)
     }
 
     pub fn receive_message(&mut self) -> Result<NodeMessage<'static>> {
-        decode_message(&read_body(&mut self.socket, usize::MAX)?)
+        decode_message(&read_body(&mut self.reader, usize::MAX)?)
     }
 }
 

@@ -3,6 +3,7 @@
 //! The kernel ends the process with SIGPROF when a script has used up its CPU time, wherever it is.
 
 use std::{
+    fs::File,
     os::{fd::AsFd, unix::net::UnixStream},
     sync::Arc,
     time::Duration,
@@ -19,6 +20,7 @@ use super::{
     Changes, PageList, ScriptOutput, ScriptResult,
     heap_limit::limit_heap,
     inline_process::serve_inline_jobs,
+    pipes::WorkerDescriptors,
     protocol::{Job, NodeMessage, Priority, WorkerEvent},
     remote_source::{Channel, RemoteSource},
     worker_pool::WORKER_BUFFER_BYTES,
@@ -170,10 +172,11 @@ pub fn run_sql_worker() -> Result<std::convert::Infallible> {
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     // SAFETY: this only restores the default action, in case the node's parent ignored the signal.
     unsafe { libc::signal(libc::SIGPROF, libc::SIG_DFL) };
-    let channel = Arc::new(Mutex::new(Channel::new(socket.try_clone()?)));
     if std::env::args_os().nth(2).is_some_and(|argument| argument == INLINE_ARGUMENT) {
-        return serve_inline_jobs(&channel);
+        return serve_inline_jobs(WorkerDescriptors::receive(&socket)?);
     }
+    let duplicate_socket = || socket.as_fd().try_clone_to_owned().map(File::from);
+    let channel = Arc::new(Mutex::new(Channel::new(duplicate_socket()?, duplicate_socket()?)));
     #[cfg(target_os = "linux")]
     let _ = restrict_processors();
     std::thread::spawn(move || {
