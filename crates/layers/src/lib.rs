@@ -27,6 +27,8 @@ mod verification;
 mod volume_reader;
 mod writer;
 
+pub use cache::arena::{PageArena, PrivatePage};
+pub use cache::frames::{FrameIndex, SharedFrames, SharedSnapshot};
 pub use cache::pending_puts::{PendingPuts, PutGuard};
 pub use cache::{CacheOptions, LocalReader, StorageStatistics, tables::PageTable};
 pub use compaction::{

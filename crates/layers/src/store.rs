@@ -9,13 +9,12 @@ use object_store::ObjectStore;
 
 use crate::cache::BlockCache;
 use crate::cache::decoded::DecodedCache;
-use crate::cache::pages::PageCache;
 use crate::cache::tables::TableBudget;
 use crate::compaction::throttle::Throttle;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{
-    CacheOptions, Extent, Layer, LayerError, LocalReader, ObjectId, PageTable, Result,
+    CacheOptions, Extent, Layer, LayerError, LocalReader, ObjectId, PageArena, PageTable, Result,
     StorageStatistics,
 };
 
@@ -44,10 +43,8 @@ impl LayerStore {
     /// Creates empty caches in front of `store`.
     pub fn open(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
         let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
-        let pages = Arc::new(TableBudget::new(
-            options.get_table_bytes(),
-            PageCache::new(options.get_older_page_bytes()),
-        ));
+        let pages = TableBudget::create(options.get_table_bytes(), options.get_older_page_bytes());
+        let pages = Arc::new(pages.map_err(LayerError::storage)?);
         let blocks = Arc::new(BlockCache::new(store, options)?);
         Ok(Self { blocks, decoded, pages, throttle: Arc::default(), lookup_counts: Arc::default() })
     }
@@ -67,6 +64,11 @@ impl LayerStore {
         floor_lsn: Lsn,
     ) -> PageTable {
         PageTable::new(self.pages.clone(), volume_id, head_lsn, floor_lsn)
+    }
+
+    /// Returns the shared memory that holds the pages of all tables.
+    pub fn get_page_arena(&self) -> &Arc<PageArena> {
+        &self.pages.arena
     }
 
     /// Returns an object of `shard` whose put has neither succeeded nor failed in a normal time.

@@ -84,7 +84,7 @@ impl Node {
         let decoded_bytes = budget_bytes
             - worker_count * WORKER_MEMORY_BYTES
             - budget_bytes / ENCODED_REQUEST_DIVISOR;
-        let inline_pool = Arc::new(InlinePool::default());
+        let inline_pool = Arc::new(InlinePool::new(layer_store.get_page_arena().clone()));
         Ok(Self {
             id,
             name,

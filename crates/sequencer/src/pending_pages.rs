@@ -51,6 +51,11 @@ impl PendingPages {
         self.pages.get(&index).map(|(_, page)| page)
     }
 
+    /// Returns the newest pending version of each page, in no particular order.
+    pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = (PageIndex, &Bytes)> {
+        self.pages.iter().map(|(index, (_, page))| (*index, page))
+    }
+
     /// Returns the size of all pending versions.
     pub fn count_bytes(&self) -> usize {
         self.byte_count

@@ -3,9 +3,10 @@
 //! A hit in the page table needs no state lock. Any other page is looked up in the tail under that
 //! lock, and decoded without it. Only applied commits are read, so only they enter a cache.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use lazypage_core::{CompressedPage, Lsn, PageIndex, PageSet, Result, bail};
-use lazypage_layers::{Manifest, VolumeReader};
+use lazypage_layers::{Manifest, PageArena, SharedSnapshot, VolumeReader};
 
 use crate::{
     PageVersion, RawPage, SnapshotView,
@@ -111,8 +112,7 @@ impl SnapshotView {
     }
 
     fn find_in_table(&self, index: PageIndex) -> Option<RawPage> {
-        let clone_page = |version, bytes: &Bytes| RawPage { version, bytes: bytes.clone() };
-        self.table.read_page(index, self.info.id.lsn, clone_page)
+        self.table.read_page(index, self.info.id.lsn)
     }
 
     /// Reads a page that the table lacks, if that needs no I/O.
@@ -135,15 +135,24 @@ impl SnapshotView {
         self.find_in_table(index).map_or_else(|| self.try_load_page(index), |page| Ok(Some(page)))
     }
 
-    /// Like [`Self::try_read_raw_page`], but fills `output`, which has the page size, and returns
-    /// whether it did. It touches no reference count.
-    pub fn try_copy_page(&self, index: PageIndex, output: &mut [u8]) -> Result<bool> {
-        self.check_indexes(&[index])?;
-        let copy_page = |_, bytes: &Bytes| output.copy_from_slice(bytes);
-        if self.table.read_page(index, self.info.id.lsn, copy_page).is_some() {
-            return Ok(true);
+    /// Returns the shared memory that holds the cached pages.
+    pub fn get_page_arena(&self) -> &Arc<PageArena> {
+        self.shard.layer_store.get_page_arena()
+    }
+
+    /// Returns the name of this snapshot in shared memory. What a worker has read under it counts
+    /// only after [`Self::confirm_shared_reads`].
+    pub fn share_snapshot(&self) -> SharedSnapshot {
+        self.table.share_snapshot(self.info.id.lsn)
+    }
+
+    /// Counts a worker's reads of `indexes`. Fails if the snapshot has expired.
+    pub fn confirm_shared_reads(&self, indexes: &[PageIndex]) -> Result<()> {
+        if indexes.is_empty() || self.table.record_shared_reads(indexes, self.info.id.lsn) {
+            return Ok(());
         }
-        Ok(self.try_load_page(index)?.map(|page| output.copy_from_slice(&page.bytes)).is_some())
+        let state = self.shard.lock_state();
+        state.get_stored_volume(self.info.volume_id)?.check_readable(self.info.id.lsn)
     }
 
     /// Returns uncompressed pages in the order of `indexes`, and caches them. `PageOutOfRange` if

@@ -4,8 +4,11 @@
 //! reused, so a cached block is never stale. A block is fetched by at most one task at a time;
 //! that task outlives the callers that wait for it, so cancelling a read wastes no request.
 
+pub(crate) mod arena;
 pub(crate) mod decoded;
 mod disk;
+pub(crate) mod frames;
+mod mapping;
 mod options;
 pub(crate) mod pages;
 pub(crate) mod pending_puts;

@@ -5,6 +5,7 @@
 //! Invariants:
 //! - A slot has the version that its page has at the applied head.
 //! - Every page that was written after `start_lsn` has a slot.
+//! - A page in shared memory is published without an end only while it is in its slot.
 //!
 //! So a slot serves every snapshot from its version on. A page without a slot is the same at the
 //! head as in any snapshot from `start_lsn` on. See `journal/decisions/storage-cpu.md`.
@@ -19,6 +20,8 @@ use foldhash::HashMap;
 use lazypage_core::{Lsn, PageIndex, SnapshotId, VolumeId};
 use parking_lot::Mutex;
 
+use super::arena::{PageArena, SharedPage, count_frame_bytes};
+use super::frames::SharedSnapshot;
 use super::pages::PageCache;
 use crate::RawPage;
 
@@ -28,8 +31,8 @@ const SLOT_OVERHEAD_BYTES: u64 = 128;
 #[derive(Default)]
 struct Slot {
     version: Lsn,
-    /// Empty if only the version is known.
-    bytes: Bytes,
+    /// Absent if only the version is known.
+    page: Option<SharedPage>,
     /// The reads since the last call of [`PageTable::take_read_counts`].
     read_count: u16,
     /// Whether the slot was used since the last eviction pass.
@@ -38,7 +41,13 @@ struct Slot {
 
 impl Slot {
     fn count_bytes(&self) -> u64 {
-        self.bytes.len() as u64 + SLOT_OVERHEAD_BYTES
+        self.page.as_ref().map_or(0, SharedPage::count_bytes) as u64 + SLOT_OVERHEAD_BYTES
+    }
+
+    /// Stops workers from reading the page from `end_lsn` on. Call it before the table is unlocked,
+    /// for a slot that has left it.
+    fn end_page(&self, end_lsn: Lsn) {
+        self.page.as_ref().inspect(|page| page.set_end(end_lsn));
     }
 
     fn record_read(&mut self) {
@@ -63,13 +72,25 @@ pub(crate) struct TableBudget {
     /// The tables that have a slot, in the order of their next eviction pass.
     eviction_queue: Mutex<VecDeque<Weak<PageTable>>>,
     /// Receives the versions that commits replace.
-    pub older_pages: PageCache,
+    older_pages: PageCache,
+    pub arena: Arc<PageArena>,
 }
 
 impl TableBudget {
-    pub fn new(byte_limit: u64, older_pages: PageCache) -> Self {
-        let (byte_count, eviction_queue) = Default::default();
-        Self { byte_limit, byte_count, eviction_queue, older_pages }
+    /// Creates a budget whose arena has `total_table_bytes` plus `older_page_bytes`. That includes the
+    /// private pages, and the pages that commits add before an eviction.
+    pub fn create(total_table_bytes: u64, older_page_bytes: u64) -> std::io::Result<Self> {
+        let private_bytes = total_table_bytes / 32;
+        // The last term is for a page that is stored before another is evicted.
+        let arena_bytes =
+            (total_table_bytes + older_page_bytes) as usize + count_frame_bytes(64 << 10);
+        Ok(Self {
+            byte_limit: (total_table_bytes - private_bytes) / 17 * 16,
+            byte_count: AtomicU64::default(),
+            eviction_queue: Mutex::default(),
+            older_pages: PageCache::new(older_page_bytes),
+            arena: PageArena::create(arena_bytes, private_bytes as usize)?,
+        })
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
@@ -90,6 +111,8 @@ impl TableBudget {
 /// The cached pages of one volume's applied head.
 pub struct PageTable {
     volume_id: VolumeId,
+    /// Names the table in shared memory.
+    id: u64,
     state: Mutex<TableState>,
     budget: Arc<TableBudget>,
 }
@@ -110,45 +133,65 @@ impl PageTable {
         let (slots, proposed, is_in_eviction_queue) = Default::default();
         let state =
             TableState { start_lsn: head_lsn, floor_lsn, slots, proposed, is_in_eviction_queue };
-        Self { volume_id, state: Mutex::new(state), budget }
+        Self { volume_id, id: budget.arena.create_table_id(), state: Mutex::new(state), budget }
     }
 
-    /// Calls `read` with the version and the content of a page in the applied snapshot `lsn`.
-    pub fn read_page<T>(
-        &self,
-        index: PageIndex,
-        lsn: Lsn,
-        read: impl FnOnce(Lsn, &Bytes) -> T,
-    ) -> Option<T> {
+    /// Returns a page of the applied snapshot `lsn`.
+    pub fn read_page(&self, index: PageIndex, lsn: Lsn) -> Option<RawPage> {
         let state = &mut *self.state.lock();
         let slot = state.slots.get_mut(&index)?;
-        if slot.version > lsn || slot.bytes.is_empty() || lsn < state.floor_lsn {
-            return None;
-        }
+        let page = slot.page.as_ref().filter(|_| lsn >= slot.version.max(state.floor_lsn))?;
+        let page = RawPage { version: slot.version, bytes: page.copy_content() };
         slot.record_read();
-        Some(read(slot.version, &slot.bytes))
+        Some(page)
+    }
+
+    /// Returns the name under which workers read the applied snapshot `lsn`. Their reads are exact
+    /// if the snapshot is still retained afterwards.
+    pub fn share_snapshot(&self, lsn: Lsn) -> SharedSnapshot {
+        SharedSnapshot { table_id: self.id, lsn }
+    }
+
+    /// Counts a worker's reads of the snapshot `lsn`. Returns false if that may have expired.
+    pub fn record_shared_reads(&self, indexes: &[PageIndex], lsn: Lsn) -> bool {
+        let mut state = self.state.lock();
+        for index in indexes {
+            if let Some(slot) = state.slots.get_mut(index).filter(|slot| slot.version <= lsn) {
+                slot.record_read();
+            }
+        }
+        // A closed table does not learn of a new floor.
+        lsn >= state.floor_lsn && state.start_lsn < Lsn::MAX
     }
 
     /// Returns the page that the commit `version` wrote, from this table or from the older pages.
     pub fn find_version(&self, index: PageIndex, version: Lsn) -> Option<Bytes> {
         let state = self.state.lock();
-        let slot = state.slots.get(&index);
-        let slot = slot.filter(|slot| slot.version == version && !slot.bytes.is_empty());
-        let bytes = slot.map(|slot| slot.bytes.clone());
+        let slot = state.slots.get(&index).filter(|slot| slot.version == version);
+        let bytes = slot.and_then(|slot| slot.page.as_ref()).map(SharedPage::copy_content);
         drop(state);
-        bytes.or_else(|| self.budget.older_pages.get_page(self.volume_id, index, version))
+        let key = (self.id, index, version);
+        bytes.or_else(|| Some(self.budget.older_pages.get_page(key)?.copy_content()))
+    }
+
+    /// Copies a page to shared memory, unless that is full.
+    fn store_page(&self, index: PageIndex, version: Lsn, bytes: &[u8]) -> Option<SharedPage> {
+        let page = self.budget.arena.store_page(bytes);
+        page.inspect(|page| page.set_version(self.id, index, version))
     }
 
     /// Adds `page`, which the applied snapshot `lsn` has at `index`. If the head may have another
-    /// version, it goes to the older pages. Its bytes must not be a slice of a larger buffer.
+    /// version, it goes to the older pages.
     pub fn insert_page(self: &Arc<Self>, index: PageIndex, lsn: Lsn, page: &RawPage) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let (slot, added_bytes) = match state.slots.entry(index) {
-            Entry::Occupied(entry) if entry.get().version == page.version => (entry.into_mut(), 0),
+        let (slot, old_bytes) = match state.slots.entry(index) {
+            Entry::Occupied(entry) if entry.get().version == page.version => {
+                let old_bytes = entry.get().count_bytes();
+                (entry.into_mut(), old_bytes)
+            }
             Entry::Vacant(entry) if lsn >= state.start_lsn => {
-                let slot = Slot { version: page.version, ..Slot::default() };
-                (entry.insert(slot), SLOT_OVERHEAD_BYTES)
+                (entry.insert(Slot { version: page.version, ..Slot::default() }), 0)
             }
             entry => {
                 if let Entry::Occupied(entry) = entry {
@@ -158,19 +201,14 @@ impl PageTable {
                     );
                 }
                 drop(guard);
-                let bytes = page.bytes.clone();
-                return self.budget.older_pages.insert_page(
-                    self.volume_id,
-                    index,
-                    page.version,
-                    bytes,
-                );
+                return self.insert_older_page(index, lsn, page);
             }
         };
         slot.record_read();
-        if slot.bytes.is_empty() {
-            slot.bytes = page.bytes.clone();
-            self.budget.byte_count.fetch_add(added_bytes + page.bytes.len() as u64, Relaxed);
+        if slot.page.is_none() {
+            slot.page = self.store_page(index, page.version, &page.bytes);
+            slot.page.iter().for_each(SharedPage::publish_as_newest);
+            self.budget.byte_count.fetch_add(slot.count_bytes() - old_bytes, Relaxed);
         }
         let was_queued = std::mem::replace(&mut state.is_in_eviction_queue, true);
         drop(guard);
@@ -180,7 +218,18 @@ impl PageTable {
         self.budget.evict_slots(self.budget.byte_limit);
     }
 
+    fn insert_older_page(&self, index: PageIndex, lsn: Lsn, page: &RawPage) {
+        let (key, snapshot) = ((self.id, index, page.version), self.share_snapshot(lsn));
+        if let Some(cached_page) = self.budget.older_pages.get_page(key) {
+            cached_page.publish_for_snapshot(snapshot);
+        } else if let Some(new_page) = self.store_page(index, page.version, &page.bytes) {
+            new_page.publish_for_snapshot(snapshot);
+            self.budget.older_pages.insert_page(key, new_page);
+        }
+    }
+
     /// Keeps the uncompressed `pages` of a proposed commit, ascending by index, until it is applied.
+    /// Only then do they enter shared memory.
     pub fn propose_commit(&self, id: SnapshotId, pages: Vec<(PageIndex, Bytes)>) {
         let mut state = self.state.lock();
         // Those proposals were lost with an earlier term.
@@ -206,9 +255,10 @@ impl PageTable {
         let (mut replaced, mut added_bytes) = (Vec::with_capacity(pages.len()), 0_u64);
         for index in indexes {
             let position = pages.binary_search_by_key(&index, |page| page.0).ok();
-            let bytes = position.map(|it| std::mem::take(&mut pages[it].1)).unwrap_or_default();
-            let is_referenced = !bytes.is_empty();
-            let mut new_slot = Slot { version: id.lsn, bytes, read_count: 0, is_referenced };
+            let page = position.and_then(|found| self.store_page(index, id.lsn, &pages[found].1));
+            page.iter().for_each(SharedPage::publish_as_newest);
+            let is_referenced = page.is_some();
+            let mut new_slot = Slot { version: id.lsn, page, read_count: 0, is_referenced };
             added_bytes = added_bytes.wrapping_add(new_slot.count_bytes());
             match state.slots.entry(index) {
                 Entry::Vacant(entry) => _ = entry.insert(new_slot),
@@ -217,17 +267,18 @@ impl PageTable {
                     let old_slot = entry.insert(new_slot);
                     assert!(old_slot.version < id.lsn, "commits are applied in order");
                     added_bytes = added_bytes.wrapping_sub(old_slot.count_bytes());
-                    replaced.extend((!old_slot.bytes.is_empty()).then_some((index, old_slot)));
+                    old_slot.end_page(id.lsn);
+                    replaced.extend(old_slot.page.map(|page| (index, old_slot.version, page)));
                 }
             }
         }
         self.budget.byte_count.fetch_add(added_bytes, Relaxed);
         drop(state);
-        for (index, Slot { version, bytes, .. }) in replaced {
-            self.budget.older_pages.insert_page(self.volume_id, index, version, bytes);
+        for (index, version, page) in replaced {
+            self.budget.older_pages.insert_page((self.id, index, version), page);
         }
         // Readers normally evict, because the caller holds up every commit of the node.
-        self.budget.evict_slots(self.budget.byte_limit / 8 * 9);
+        self.budget.evict_slots(self.budget.byte_limit / 16 * 17);
     }
 
     /// Records that the commit `lsn`, which may have changed any page, is the applied head.
@@ -235,6 +286,7 @@ impl PageTable {
         let mut state = self.state.lock();
         state.start_lsn = state.start_lsn.max(lsn);
         let (slots, _) = (std::mem::take(&mut state.slots), std::mem::take(&mut state.proposed));
+        slots.values().for_each(|slot| slot.end_page(0));
         self.budget.byte_count.fetch_sub(slots.values().map(Slot::count_bytes).sum(), Relaxed);
     }
 
@@ -260,6 +312,7 @@ impl PageTable {
         let mut state = self.state.lock();
         let is_unreferenced = |_: &_, slot: &mut Slot| !std::mem::take(&mut slot.is_referenced);
         let evicted: Vec<_> = state.slots.extract_if(is_unreferenced).map(|it| it.1).collect();
+        evicted.iter().for_each(|slot| slot.end_page(0));
         state.start_lsn = evicted.iter().map(|slot| slot.version).fold(state.start_lsn, Lsn::max);
         self.budget.byte_count.fetch_sub(evicted.iter().map(Slot::count_bytes).sum(), Relaxed);
         let slot_count = state.slots.len();
@@ -280,76 +333,4 @@ impl Drop for PageTable {
 }
 
 #[cfg(test)]
-mod tests {
-    use proptest::{collection::vec, prelude::*};
-
-    use super::*;
-
-    const PAGE_COUNT: u32 = 8;
-    const BYTE_LIMIT: u64 = 4 * (SLOT_OVERHEAD_BYTES + 12);
-
-    fn build_page(index: PageIndex, version: Lsn) -> RawPage {
-        RawPage {
-            version,
-            bytes: [&index.to_le_bytes()[..], &version.to_le_bytes()].concat().into(),
-        }
-    }
-
-    fn create_table(byte_limit: u64) -> Arc<PageTable> {
-        let budget = Arc::new(TableBudget::new(byte_limit, PageCache::new(1 << 20)));
-        Arc::new(PageTable::new(budget, VolumeId::default(), 0, 0))
-    }
-
-    #[test]
-    fn proposed_pages_are_served_only_after_their_own_commit() {
-        let table = create_table(1 << 20);
-        let read_page = |lsn| table.read_page(0, lsn, |_, bytes| bytes.clone());
-        let build_id =
-            |lsn, byte| SnapshotId { lsn, hash: lazypage_core::SnapshotHash([byte; 16]) };
-        table.insert_page(0, 0, &build_page(0, 0));
-        table.propose_commit(build_id(1, 1), vec![(0, build_page(0, 1).bytes)]);
-        table.propose_commit(build_id(2, 1), vec![(0, build_page(0, 2).bytes)]);
-        assert_eq!(read_page(0), Some(build_page(0, 0).bytes));
-        table.apply_commit(build_id(1, 1), [0].into_iter());
-        assert_eq!([read_page(0), read_page(1)], [None, Some(build_page(0, 1).bytes)]);
-        table.apply_commit(build_id(2, 9), [0].into_iter());
-        assert_eq!([read_page(2), table.find_version(0, 2)], [None, None]);
-        assert_eq!(table.find_version(0, 1), Some(build_page(0, 1).bytes));
-    }
-
-    proptest! {
-        #[test]
-        fn a_hit_is_the_version_of_its_snapshot_and_memory_is_bounded(
-            steps in vec((0..8, 0..PAGE_COUNT, 0..4_usize), 0..200),
-        ) {
-            let table = create_table(BYTE_LIMIT);
-            let mut versions = vec![[0; PAGE_COUNT as usize]];
-            for (kind, index, lag) in steps {
-                let (head, next_lsn) = (versions[versions.len() - 1], versions.len() as Lsn);
-                if kind < 3 {
-                    let id = SnapshotId { lsn: next_lsn, ..SnapshotId::default() };
-                    versions.push(head);
-                    versions[next_lsn as usize][index as usize] = next_lsn;
-                    if kind == 0 {
-                        table.propose_commit(id, vec![(index, build_page(index, next_lsn).bytes)]);
-                    }
-                    match (kind, lag) {
-                        (2, 0) => table.clear_slots(next_lsn),
-                        _ => table.apply_commit(id, [index].into_iter()),
-                    }
-                } else {
-                    let lsn = (versions.len() - 1).saturating_sub(lag);
-                    let expected = build_page(index, versions[lsn][index as usize]);
-                    let clone_page = |version, bytes: &Bytes| RawPage { version, bytes: bytes.clone() };
-                    match table.read_page(index, lsn as Lsn, clone_page) {
-                        Some(page) => prop_assert_eq!(page, expected),
-                        None => table.insert_page(index, lsn as Lsn, &expected),
-                    }
-                }
-                prop_assert!(table.budget.byte_count.load(Relaxed) <= BYTE_LIMIT / 8 * 9);
-            }
-            table.close();
-            prop_assert_eq!(table.budget.byte_count.load(Relaxed), 0);
-        }
-    }
-}
+mod tests;

@@ -1,8 +1,9 @@
-//! Runs a script in an inline worker, while the calling thread waits and serves its page reads.
+//! Runs a script in an inline worker, while the calling thread waits and serves the pages that
+//! shared memory lacks.
 
 use std::{sync::Arc, time::Duration};
 
-use lazypage_core::{CompressedPage, Error, PageIndex, error, script::Script};
+use lazypage_core::{CompressedPage, Error, PageIndex, PageSet, error, script::Script};
 use lazypage_executor::{ContentVersion, RunOptions, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -11,6 +12,7 @@ use super::{
     inline_worker::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
     protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
+    shared_pages::SharedOverlay,
     source::{Pages, SharedPages},
 };
 
@@ -21,7 +23,7 @@ const FATAL_CPU_TIME: Duration = Duration::from_millis(50);
 const MAX_MEMORY_BYTES: usize = 4 << 20;
 /// The limit on the changed pages, and on temporary data. Neither then reaches a file.
 const MAX_WRITTEN_BYTES: u64 = 2 << 20;
-/// Bounds the node's own work for the reads of one run.
+/// Bounds the reads of one run. SQLite can scan a table in one instruction.
 const MAX_READ_BYTES: usize = 16 << 20;
 /// The limit on a script, and on its result.
 const MAX_VALUE_BYTES: usize = 256 << 10;
@@ -65,8 +67,9 @@ pub struct InlineRunner {
     connection: Option<ConnectionId>,
     /// The version that the changes of the last run have become.
     confirmed_version: Option<ContentVersion>,
-    /// The pages that the last run read before it missed one. Its repetition gets them at once.
-    repeated_indexes: Vec<PageIndex>,
+    shared_overlay: SharedOverlay,
+    /// The number of pages that the last run asked for before it missed one.
+    repeated_read_count: usize,
     /// The content of those pages, until the connection is released.
     repeated_pages: PageList,
     /// The CPU time of the last run.
@@ -90,7 +93,8 @@ impl InlineRunner {
             pages: SharedPages(Mutex::new(Pages::new(view))),
             connection: None,
             confirmed_version: None,
-            repeated_indexes: Vec::new(),
+            shared_overlay: SharedOverlay::default(),
+            repeated_read_count: 0,
             repeated_pages: Vec::new(),
             cpu_time: Duration::ZERO,
         }
@@ -102,12 +106,12 @@ impl InlineRunner {
 
     /// Lets the worker return the connection to its pool, which frees its memory for other volumes.
     pub fn release_connection(&mut self) {
-        (self.connection, self.repeated_pages) = Default::default();
+        (self.connection, self.repeated_pages, self.shared_overlay) = Default::default();
     }
 
     /// Counts the pages that the last run read before its miss, which its repetition reads again.
     pub fn count_repeated_reads(&self) -> usize {
-        self.repeated_indexes.len()
+        self.repeated_read_count
     }
 
     /// Returns the pages of the view that the last run read before its miss, and that are not held.
@@ -131,12 +135,17 @@ impl InlineRunner {
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
         let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
-        (self.cpu_time, self.repeated_pages) = Default::default();
+        (self.cpu_time, self.repeated_read_count, self.repeated_pages) = Default::default();
         if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
             return Err(Interruption::LimitReached);
         }
         metrics::counter!("lazypage_inline_scripts_total").increment(1);
-        let initial_pages = self.collect_initial_pages()?;
+        let shared_pages = {
+            let pages = self.pages.0.lock();
+            // Without the first page, the worker would open a connection in vain.
+            pages.find_page(0)?;
+            self.shared_overlay.create_lookup(&pages)
+        };
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
         let job = create_job(&self.pages, script, &options, FATAL_CPU_TIME);
@@ -149,23 +158,13 @@ impl InlineRunner {
         let connection_id = **self.connection.insert(worker.create_connection_id());
         let job = InlineJob {
             job,
-            initial_pages,
+            shared_pages,
             previous_id,
             confirmed_version,
             kept_ids,
             connection_id,
         };
         self.serve_job(worker, NodeMessage::RunInline(Box::new(job)))
-    }
-
-    /// Without the first page, the worker would open a connection in vain.
-    fn collect_initial_pages(&mut self) -> Result<Vec<(PageIndex, CompressedPage)>, Interruption> {
-        let pages = self.pages.0.lock();
-        let first_page = (0, CompressedPage(pages.find_page(0)?));
-        let max_count = MAX_UNREQUESTED_BYTES / pages.view.get_info().page_size.as_usize();
-        let indexes = self.repeated_indexes.drain(..).filter(|index| *index > 0).take(max_count);
-        let found = indexes.filter_map(|it| Some((it, CompressedPage(pages.find_page(it).ok()?))));
-        Ok(found.chain([first_page]).collect())
     }
 
     /// Sends `message`, and then pages until the script ends.
@@ -177,8 +176,10 @@ impl InlineRunner {
         let mut pages = self.pages.0.lock();
         let page_size = pages.view.get_info().page_size.as_usize();
         let mut read_ahead = ReadAhead::new(MAX_UNREQUESTED_BYTES / page_size);
-        let (mut interruption, mut all_indexes, mut sent_bytes) = (None, Vec::new(), 0);
-        let mut sent_pages = PageList::new();
+        let (mut interruption, mut read_count, mut sent_bytes) = (None, 0, 0);
+        // The pages that the script has read, by whether they came from the node's replies.
+        let (mut received_indexes, mut shared_indexes) = (Vec::new(), Vec::new());
+        let (mut sent_indexes, mut sent_pages) = (PageSet::default(), PageList::new());
         let result = loop {
             let Some(WorkerMessage { read_indexes, requested_rowids, event }) =
                 worker.exchange_message(&message)
@@ -188,7 +189,17 @@ impl InlineRunner {
             };
             interruption = interruption.or(pages.trace_pages(&read_indexes).err());
             pages.requested_rowids = requested_rowids;
-            all_indexes.extend_from_slice(&read_indexes);
+            read_count += read_indexes.len();
+            let earlier_count = received_indexes.len();
+            for index in read_indexes {
+                if sent_indexes.contains(index)
+                    || matches!(event, WorkerEvent::PageMiss(missed) if missed == index)
+                {
+                    received_indexes.push(index);
+                } else if pages.is_applied(index) {
+                    shared_indexes.push(index);
+                }
+            }
             let index = match event {
                 WorkerEvent::PageMiss(index) => index,
                 WorkerEvent::FinishedInline { result, cpu_time } => {
@@ -198,10 +209,11 @@ impl InlineRunner {
                 _ => return Err(error!(Internal, "a SQL worker lost its turn").into()),
             };
             let mut batch = Vec::new();
-            if sent_bytes > MAX_READ_BYTES {
+            if sent_bytes.max(read_count * page_size) > MAX_READ_BYTES {
                 interruption.get_or_insert(Interruption::LimitReached);
             } else if interruption.is_none() {
-                let window = read_ahead.compute_window(index, read_indexes.len());
+                let window =
+                    read_ahead.compute_window(index, received_indexes.len() - earlier_count);
                 for index in (index..pages.snapshot.page_count).take(window) {
                     match pages.find_page(index) {
                         Ok(page) => batch.push(CompressedPage(page)),
@@ -216,14 +228,20 @@ impl InlineRunner {
             if sent_bytes <= MAX_UNREQUESTED_BYTES {
                 sent_pages.extend((index..).zip(batch.iter().map(|page| page.0.clone())));
             }
+            sent_indexes.insert_range(index..index + batch.len() as u32);
             read_ahead.record_batch(index, batch.len());
             message = NodeMessage::Pages(batch);
         };
         self.pool.release_worker(worker);
+        pages.view.confirm_shared_reads(&shared_indexes)?;
+        metrics::counter!("lazypage_shared_page_reads_total")
+            .increment(shared_indexes.len() as u64);
+        metrics::counter!("lazypage_requested_page_reads_total")
+            .increment(received_indexes.len() as u64);
         let result = result.ok_or(Interruption::LimitReached)?;
         if matches!(interruption, Some(Interruption::PageMiss(_))) {
-            sent_pages.retain(|(index, _)| all_indexes.contains(index));
-            (self.repeated_indexes, self.repeated_pages) = (all_indexes, sent_pages);
+            sent_pages.retain(|(index, _)| received_indexes.contains(index));
+            (self.repeated_read_count, self.repeated_pages) = (received_indexes.len(), sent_pages);
         }
         interruption.map_or_else(|| Ok(result?), Err)
     }

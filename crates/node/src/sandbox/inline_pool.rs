@@ -2,9 +2,10 @@
 //!
 //! A thread blocks while it uses one, so there are at most as many as threads that serve requests.
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use lazypage_core::{Result, VolumeId};
+use lazypage_layers::PageArena;
 use parking_lot::Mutex;
 
 use super::{
@@ -12,13 +13,22 @@ use super::{
     worker_pool::IDLE_TIMEOUT,
 };
 
-#[derive(Default)]
 pub struct InlinePool {
+    /// The node's pages, which each worker maps.
+    arena: Arc<PageArena>,
     /// Least recently used first, each with the time of that use.
     idle_workers: Mutex<Vec<(InlineWorker, Instant)>>,
 }
 
 impl InlinePool {
+    pub fn new(arena: Arc<PageArena>) -> Self {
+        Self { arena, idle_workers: Mutex::default() }
+    }
+
+    fn start_worker(&self) -> Result<InlineWorker> {
+        InlineWorker::start(self.arena.get_descriptor())
+    }
+
     /// Takes an idle worker, preferably one that has `connection` or knows the volume, or starts one.
     pub(super) fn acquire_worker(
         &self,
@@ -33,7 +43,7 @@ impl InlinePool {
                 .or(workers.len().checked_sub(1));
             index.map(|index| workers.remove(index).0)
         };
-        let mut worker = idle.map_or_else(|| InlineWorker::start(None), Ok)?;
+        let mut worker = idle.map_or_else(|| self.start_worker(), Ok)?;
         worker.record_volume(volume_id);
         Ok(worker)
     }
@@ -53,7 +63,7 @@ impl InlinePool {
         if workers.is_empty() {
             drop(workers);
             // The next script reports a failure.
-            _ = InlineWorker::start(None).map(|worker| self.release_worker(worker));
+            _ = self.start_worker().map(|worker| self.release_worker(worker));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The inside of an inline worker: runs short scripts, and keeps their connections.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, os::fd::AsFd, sync::Arc};
 
 use lazypage_core::{
     ErrorKind, PageSize, Result, bail,
@@ -10,6 +10,7 @@ use lazypage_executor::{
     Connection, ConnectionPool, MemorySource, PooledConnection, RunMode, attempt_short_run,
     read_thread_cpu_time,
 };
+use lazypage_layers::SharedFrames;
 use parking_lot::Mutex;
 
 use super::{
@@ -33,7 +34,10 @@ type KeptConnections<'a> = BTreeMap<u64, PooledConnection<'a, RemoteSource>>;
 
 /// Runs jobs until the node has gone.
 pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert::Infallible> {
-    let WorkerDescriptors { reader, writer, shared_memory: _shared_memory } = descriptors;
+    let WorkerDescriptors { reader, writer, shared_memory } = descriptors;
+    // Without the mapping, the worker asks for every page.
+    let frames = shared_memory.and_then(|memory| SharedFrames::open_read_only(memory.as_fd()).ok());
+    let frames = frames.map(Arc::new);
     let channel = &Arc::new(Mutex::new(Channel::new(reader, writer)));
     load_code()?;
     let pool = ConnectionPool::with_capacity(IDLE_CONNECTION_COUNT);
@@ -45,7 +49,7 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
         let initial_time = read_thread_cpu_time().unwrap_or_default();
         replace_cpu_timer(job.job.max_cpu_time);
         let result = limit_heap(FATAL_HEAP_BYTES, || {
-            run_inline_job(*job, channel, &pool, &mut kept_connections)
+            run_inline_job(*job, channel, frames.clone(), &pool, &mut kept_connections)
         });
         replace_cpu_timer(Default::default());
         let cpu_time = read_thread_cpu_time().unwrap_or_default().saturating_sub(initial_time);
@@ -71,14 +75,15 @@ fn load_code() -> Result<()> {
 fn run_inline_job<'a>(
     job: InlineJob<'_>,
     channel: &Arc<Mutex<Channel>>,
+    frames: Option<Arc<SharedFrames>>,
     pool: &'a ConnectionPool<RemoteSource>,
     kept_connections: &mut KeptConnections<'a>,
 ) -> Option<Result<ScriptResult>> {
-    let InlineJob { job, initial_pages, previous_id, confirmed_version, kept_ids, connection_id } =
+    let InlineJob { job, shared_pages, previous_id, confirmed_version, kept_ids, connection_id } =
         job;
     let mut connection = previous_id.and_then(|id| kept_connections.remove(&id));
     kept_connections.retain(|id, _| kept_ids.contains(id));
-    let source = RemoteSource::new(channel.clone(), &job, initial_pages);
+    let source = RemoteSource::new(channel.clone(), &job, frames.zip(shared_pages));
     let result = attempt_short_run(MAX_CPU_TIME, || {
         let connection = match &mut connection {
             Some(connection) => {

@@ -17,6 +17,7 @@ mod pipes;
 mod protocol;
 mod remote_source;
 mod session;
+mod shared_pages;
 mod source;
 mod worker;
 mod worker_pool;

@@ -11,7 +11,7 @@ use lazypage_core::{
 use lazypage_executor::{ContentVersion, RunOptions};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{PageList, ScriptResult};
+use super::{PageList, ScriptResult, shared_pages::SharedLookup};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// A message up to this size takes one system call to read.
@@ -37,7 +37,8 @@ pub struct Job<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct InlineJob<'a> {
     pub job: Job<'a>,
-    pub initial_pages: Vec<(PageIndex, CompressedPage)>,
+    /// Absent if the worker is to ask for every page.
+    pub shared_pages: Option<SharedLookup>,
     /// The `connection_id` of the job whose connection this one continues, if the worker has it.
     pub previous_id: Option<u64>,
     /// The version that the changes of that job have become.

@@ -1,7 +1,7 @@
 //! A worker's channel to its node, and the page source that reads through it.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     fs::File,
     io::{BufReader, Write},
     sync::Arc,
@@ -10,6 +10,7 @@ use std::{
 
 use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail, script::RowFates};
 use lazypage_executor::{PageSource, SourceSnapshot};
+use lazypage_layers::SharedFrames;
 use parking_lot::Mutex;
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
         Job, NodeMessage, READ_BUFFER_BYTES, WorkerEvent, WorkerMessage, decode_message,
         encode_message, read_body,
     },
+    shared_pages::SharedLookup,
     worker_process::replace_cpu_timer,
 };
 
@@ -61,8 +63,7 @@ pub struct RemoteSource {
     channel: Arc<Mutex<Channel>>,
     page_size: PageSize,
     snapshot: SourceSnapshot,
-    /// The pages that came with the job.
-    initial_pages: BTreeMap<PageIndex, CompressedPage>,
+    shared_pages: Option<(Arc<SharedFrames>, SharedLookup)>,
     /// The latest replies of the node: the first index, and consecutive pages.
     batches: VecDeque<(PageIndex, Vec<CompressedPage>)>,
     read_pages: PageSet,
@@ -73,14 +74,14 @@ impl RemoteSource {
     pub fn new(
         channel: Arc<Mutex<Channel>>,
         job: &Job<'_>,
-        initial_pages: Vec<(PageIndex, CompressedPage)>,
+        shared_pages: Option<(Arc<SharedFrames>, SharedLookup)>,
     ) -> Self {
         channel.lock().row_fates = Some(job.options.row_fates.clone());
         Self {
             channel,
             page_size: job.page_size,
             snapshot: SourceSnapshot { page_count: job.page_count, version: job.version },
-            initial_pages: initial_pages.into_iter().collect(),
+            shared_pages,
             batches: VecDeque::new(),
             read_pages: PageSet::default(),
             cpu_time_per_page: job.cpu_time_per_page,
@@ -89,14 +90,13 @@ impl RemoteSource {
 
     /// Frees the received pages.
     pub fn drop_pages(&mut self) {
-        (self.initial_pages, self.batches) = Default::default();
+        (self.shared_pages, self.batches) = Default::default();
     }
 
     fn find_page(&self, index: PageIndex) -> Option<&CompressedPage> {
         self.batches
             .iter()
             .find_map(|(first, pages)| pages.get(index.checked_sub(*first)? as usize))
-            .or_else(|| self.initial_pages.get(&index))
     }
 }
 
@@ -114,6 +114,12 @@ impl PageSource for RemoteSource {
         channel.read_indexes.extend(self.read_pages.insert(index).then_some(index));
         if let Some(found) = self.find_page(index) {
             return found.decompress_into(page);
+        }
+        if let Some((frames, lookup)) = &self.shared_pages
+            && channel.read_indexes.len() < lookup.max_unreported_count
+            && lookup.read_page(frames, index, page)
+        {
+            return Ok(());
         }
         let extension = self.cpu_time_per_page * channel.read_indexes.len() as u32;
         if !extension.is_zero() {

@@ -116,7 +116,7 @@ struct WorkerProcess {
 
 impl WorkerProcess {
     fn run_job(&mut self, mut job: Job<'_>) -> Result<ScriptResult> {
-        let source = RemoteSource::new(self.channel.clone(), &job, Vec::new());
+        let source = RemoteSource::new(self.channel.clone(), &job, None);
         let limits = job.options.sandbox.unwrap_or_default();
         job.options.to_mut().sandbox = Some(Sandbox { max_cpu_time: Duration::MAX, ..limits });
         // A recording copies the script, and adds an expectation to each statement.

@@ -5,6 +5,7 @@ use lazypage_core::{
     PageSet, PageSize, Result, SnapshotId, TransactionId, VolumeId,
     wire::{Chunk, WriteRef},
 };
+use lazypage_layers::SharedFrames;
 use lazypage_shard::{PageChange, RawPage, Shard, SnapshotView, WriteProposal};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 
@@ -256,6 +257,23 @@ impl VolumeModel {
             assert!(content == generate_page(seed), "content of page {index} at LSN {lsn}");
             assert_eq!(page.version, version, "version of page {index} at LSN {lsn}");
         }
+        // A worker first finds what commits and the reads of other snapshots have left.
+        let frames = view.get_page_arena().get_descriptor().map(SharedFrames::open_read_only);
+        let frames = frames.transpose().unwrap();
+        let verify_shared_pages = || {
+            let mut page = vec![1; info.page_size.as_usize()];
+            for (index, &(_, seed)) in (0..info.page_count).zip(&expected.pages) {
+                if frames
+                    .iter()
+                    .any(|frames| frames.read_page(view.share_snapshot(), index, &mut page))
+                {
+                    view.confirm_shared_reads(&[index])?;
+                    assert!(page == generate_page(seed), "shared page {index} at LSN {lsn}");
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        verify_shared_pages()?;
         // An odd LSN starts with the path that needs no I/O, so either path fills the caches.
         for is_batch in [lsn % 2 == 0, lsn % 2 == 1] {
             let indexes = &indexes[..info.page_count as usize];
@@ -269,10 +287,9 @@ impl VolumeModel {
             for ((index, page), &(version, seed)) in (0..).zip(pages).zip(&expected.pages) {
                 let expected = RawPage { version, bytes: generate_page(seed).into() };
                 assert!(page.is_none_or(|page| page == expected), "raw page {index} at LSN {lsn}");
-                let mut copy = vec![1; expected.bytes.len()];
-                assert!(!view.try_copy_page(index, &mut copy)? || copy == expected.bytes);
             }
         }
+        verify_shared_pages()?;
         let versions: Vec<_> = expected.pages.iter().map(|&(version, _)| version).collect();
         assert_eq!(view.get_versions(&indexes).await?, versions);
         for since in [0, lsn / 3, lsn / 2, lsn.saturating_sub(3), lsn.saturating_sub(1), lsn] {
