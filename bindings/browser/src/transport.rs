@@ -274,7 +274,8 @@ impl FetchTransport {
 }
 
 impl Transport for FetchTransport {
-    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+    fn start_call(&self, mut envelope: Envelope, options: CallOptions) -> FrameStream {
+        envelope.request.defer_conditional_prefetch();
         let body = match encode_envelope(&envelope) {
             Ok(body) => body.to_vec(),
             Err(error) => return futures::stream::iter([Err(error)]).boxed(),

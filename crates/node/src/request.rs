@@ -86,6 +86,16 @@ fn reserve_memory(node: &Node, request: &Request) -> Result<Reservation> {
     Ok(memory)
 }
 
+/// Returns `prefetch`, or its deferred replacement, which is checked and charged to `memory` first.
+pub fn load_prefetch(prefetch: Prefetch, memory: &Reservation) -> Result<Prefetch> {
+    let Some(prefetch) = prefetch.decode_deferred()? else {
+        return Ok(prefetch);
+    };
+    check_prefetch(&prefetch)?;
+    memory.add_bytes(count_message_bytes(&prefetch).saturating_mul(MAX_LIST_EXPANSION))?;
+    Ok(prefetch)
+}
+
 /// Fails if the device is revoked. Long calls repeat this check.
 pub fn check_claims(node: &Node, claims: &Claims) -> Result<()> {
     if node.topology.is_device_revoked(&claims.device) {

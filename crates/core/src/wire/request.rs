@@ -2,12 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation};
+use super::{
+    ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation,
+    codec::decode_limited_value,
+};
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
-    SnapshotHash, SnapshotId, TransactionId, VolumeId,
+    Result, SnapshotHash, SnapshotId, TransactionId, VolumeId,
+    format::encode_value,
     script::{KeyList, RowBasis, Rows, Script, ShortHash},
 };
 
@@ -24,6 +29,21 @@ pub struct Envelope {
 pub enum Request {
     Volume { volume: VolumeRef, operation: Operation },
     Cluster(ClusterOperation),
+}
+
+impl Request {
+    /// Encodes the prefetch of a sync with `only_if_refused`. It is the larger part of most writes'
+    /// requests, and few writes are refused.
+    pub fn defer_conditional_prefetch(&mut self) {
+        if let Self::Volume { operation: Operation::Exchange(exchange), .. } = self
+            && let Some(sync) = &mut exchange.sync
+            && sync.only_if_refused
+            && sync.prefetch.deferred.is_empty()
+        {
+            let deferred = encode_value(&sync.prefetch).into();
+            sync.prefetch = Prefetch { deferred, ..Prefetch::default() };
+        }
+    }
 }
 
 /// Names a volume. If `id` is set and the name has another id, the answer is `VolumeRecreated`.
@@ -300,6 +320,17 @@ pub struct Prefetch {
     /// The number of trailing `scripts` that the device is only likely to run. The server may skip
     /// them. Their pages come last, and their failures are not reported.
     pub predicted_script_count: u16,
+    /// Unless empty, the encoding of a prefetch that replaces this one. A node decodes it only if it
+    /// answers it. Only [`Request::defer_conditional_prefetch`] sets it.
+    pub deferred: Bytes,
+}
+
+impl Prefetch {
+    /// Decodes `deferred`, unless it is empty.
+    pub fn decode_deferred(&self) -> Result<Option<Self>> {
+        let decode = || decode_limited_value("a deferred prefetch", &self.deferred);
+        (!self.deferred.is_empty()).then(decode).transpose()
+    }
 }
 
 /// Pages whose content as of the snapshot `lsn` the device has.

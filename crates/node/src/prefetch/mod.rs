@@ -17,6 +17,7 @@ use lazypage_shard::SnapshotView;
 use self::{predictions::trace_predictions, sender::PageSender};
 use crate::{
     context::Context,
+    request::load_prefetch,
     sandbox::{Interruption, ScriptOutput, SqlSession, Trace},
 };
 
@@ -46,7 +47,8 @@ pub async fn send_prefetch(
         byte_limit,
         accepts_rows,
         predicted_script_count,
-    } = prefetch;
+        deferred: _,
+    } = load_prefetch(prefetch, context.memory)?;
     let required_count = scripts.len().saturating_sub(predicted_script_count.into());
     let (scripts, predicted_scripts) = scripts.split_at(required_count);
     let (sink, info) = (context.sink, view.get_info());

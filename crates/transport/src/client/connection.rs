@@ -36,7 +36,8 @@ pub(super) struct EncodedRequest {
 }
 
 impl EncodedRequest {
-    pub fn encode(envelope: Envelope, options: &CallOptions) -> Result<Self> {
+    pub fn encode(mut envelope: Envelope, options: &CallOptions) -> Result<Self> {
+        envelope.request.defer_conditional_prefetch();
         let complete = encode_envelope(&envelope)?;
         let Envelope { token, request } = envelope;
         let is_subscription =
