@@ -1,12 +1,8 @@
 //! Advances one QUIC connection: runs its timers, wakes its streams and transmits.
 
-use std::io;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use quinn::udp;
 use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Transmit};
 
 use super::connection::ConnectionState;
@@ -15,12 +11,11 @@ use super::flight::{FlightProtector, MIN_PROTECTED_RTT};
 use super::parity::DATAGRAM_BYTES;
 use super::repeater::FlightRepeater;
 use super::silence::{SilenceAction, SilenceDetector};
-use super::{QuicConnection, QuicStream, QuicTuning, Socket};
-use crate::client::ByteCounters;
+use super::transmitter::{BlockedTransmits, Transmitter};
+use super::{QuicConnection, QuicStream};
 
 /// After this many system calls, the other connections have their turn.
 const MAX_TRANSMITS_PER_STEP: usize = 4;
-const MAX_SEGMENTS_PER_TRANSMIT: usize = 32;
 /// RFC 9000, section 8.1. Parity counts against this limit too.
 const AMPLIFICATION_LIMIT: u64 = 3;
 /// What a server receives of a first flight with a request and its copies, if one datagram is lost.
@@ -33,58 +28,13 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const FULL_SOCKET_DELAY: Duration = Duration::from_millis(1);
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The sending side of a socket, which the drivers of an endpoint use in turn.
-pub(super) struct Transmitter {
-    pub socket: Socket,
-    pub tuning: QuicTuning,
-    pub counters: Arc<ByteCounters>,
-    /// A driver has stopped at [`MAX_TRANSMITS_PER_STEP`].
-    pub has_more_data: bool,
-    buffer: Vec<u8>,
-}
-
-impl Transmitter {
-    pub fn new(socket: Socket, tuning: QuicTuning, counters: Arc<ByteCounters>) -> Self {
-        Self { socket, tuning, counters, has_more_data: false, buffer: Vec::new() }
-    }
-
-    /// Sends one datagram, or drops it if the socket is full.
-    pub fn send_unreliably(
-        &self,
-        destination: SocketAddr,
-        src_ip: Option<IpAddr>,
-        contents: &[u8],
-    ) {
-        let size = contents.len();
-        self.try_send(
-            &Transmit { destination, ecn: None, size, segment_size: None, src_ip },
-            contents,
-        );
-    }
-
-    /// Returns false if the socket is full. Any other error is equivalent to packet loss.
-    fn try_send(&self, transmit: &Transmit, contents: &[u8]) -> bool {
-        let result = self.socket.try_send(&udp::Transmit {
-            destination: transmit.destination,
-            ecn: transmit.ecn.and_then(|ecn| udp::EcnCodepoint::from_bits(ecn as u8)),
-            contents: &contents[..transmit.size],
-            segment_size: transmit.segment_size,
-            src_ip: transmit.src_ip,
-        });
-        if result.is_ok() {
-            self.counters.sent.fetch_add(transmit.size as u64, Relaxed);
-        }
-        !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-    }
-}
-
 /// Dropping a driver fails the streams of its connection.
 pub(super) struct Driver {
     pub connection: Arc<QuicConnection>,
     /// Until the server's handler has been told of the handshake.
     handshake_deadline: Option<Instant>,
     /// What did not fit into the socket's buffer.
-    blocked_transmit: Option<(Transmit, Vec<u8>)>,
+    blocked_transmits: BlockedTransmits,
     sent_bytes: u64,
     protector: FlightProtector,
     pub repeater: FlightRepeater,
@@ -102,7 +52,7 @@ impl Driver {
         Self {
             connection,
             handshake_deadline: is_server.then(|| Instant::now() + HANDSHAKE_TIMEOUT),
-            blocked_transmit: None,
+            blocked_transmits: BlockedTransmits::new(),
             sent_bytes: 0,
             protector: FlightProtector::default(),
             repeater: FlightRepeater::default(),
@@ -147,6 +97,7 @@ impl Driver {
             self.transmit_datagrams(&mut state, transmitter, now);
         }
         self.transmit_redundancy(&mut state, transmitter, now);
+        transmitter.flush_datagrams(&mut self.blocked_transmits);
 
         let is_closed = state.error.as_ref().is_some_and(|error| {
             // A server keeps the draining period, so that a late datagram starts nothing new.
@@ -161,7 +112,7 @@ impl Driver {
             self.repeater.get_deadline(),
             silence_deadline,
             self.get_close_deadline(&state),
-            self.blocked_transmit.as_ref().map(|_| now + FULL_SOCKET_DELAY),
+            self.blocked_transmits.front().map(|_| now + FULL_SOCKET_DELAY),
         ];
         let stream_ids: Vec<_> =
             std::iter::from_fn(|| handler.as_ref().and_then(|_| state.accept_stream())).collect();
@@ -213,16 +164,14 @@ impl Driver {
         transmitter: &mut Transmitter,
         now: Instant,
     ) {
-        self.blocked_transmit
-            .take_if(|(transmit, contents)| transmitter.try_send(transmit, contents));
-        let max_segments =
-            transmitter.socket.get_max_segment_count().min(MAX_SEGMENTS_PER_TRANSMIT);
+        transmitter.retry_transmits(&mut self.blocked_transmits);
+        let max_segments = transmitter.get_max_segment_count();
         for _ in 0..MAX_TRANSMITS_PER_STEP {
             let head_count = self.protect_reply_head(state, transmitter).unwrap_or(usize::MAX);
             let max_segments =
                 self.count_allowed_datagrams(state).min(max_segments).min(head_count);
             state.is_amplification_blocked = max_segments == 0;
-            if self.blocked_transmit.is_some() || max_segments == 0 {
+            if !self.blocked_transmits.is_empty() || max_segments == 0 {
                 return;
             }
             transmitter.buffer.clear();
@@ -244,9 +193,7 @@ impl Driver {
                     || self.sent_bytes <= AMPLIFICATION_LIMIT * state.received_bytes
             );
             self.record_flight(state, transmitter, &transmit, now);
-            if !transmitter.try_send(&transmit, &transmitter.buffer) {
-                self.blocked_transmit = Some((transmit, transmitter.buffer.clone()));
-            }
+            transmitter.queue_buffer(transmit, &mut self.blocked_transmits);
         }
         transmitter.has_more_data = true;
         state.wake_driver();
@@ -256,7 +203,7 @@ impl Driver {
     fn protect_reply_head(
         &mut self,
         state: &ConnectionState,
-        transmitter: &Transmitter,
+        transmitter: &mut Transmitter,
     ) -> Option<usize> {
         let is_enabled = transmitter.tuning.send_parity && transmitter.tuning.protect_reply_head;
         if !is_enabled
@@ -331,13 +278,13 @@ impl Driver {
     fn send_redundant(
         &mut self,
         state: &ConnectionState,
-        transmitter: &Transmitter,
+        transmitter: &mut Transmitter,
         datagram: &[u8],
     ) {
         if self.get_budget_bytes(state).is_none_or(|budget_bytes| datagram.len() <= budget_bytes) {
             self.sent_bytes += datagram.len() as u64;
             let (address, local_ip) = (state.protocol.remote_address(), state.protocol.local_ip());
-            transmitter.send_unreliably(address, local_ip, datagram);
+            transmitter.queue_redundant(address, local_ip, datagram, &mut self.blocked_transmits);
         }
     }
 

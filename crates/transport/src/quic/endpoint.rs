@@ -19,13 +19,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, EndpointEvent, Incoming};
 
-use super::driver::{Driver, Transmitter};
+use super::driver::Driver;
 use super::flight::MIN_PROTECTED_RTT;
 use super::inbox::{Inbox, Work};
 use super::parity::ParityDecoder;
 use super::refusal::{InitialId, WakeGate, create_initial_id};
 use super::repeater::FlightRepeater;
 use super::tick::TickController;
+use super::transmitter::Transmitter;
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
 use crate::batch::Batch;
 use crate::client::ByteCounters;

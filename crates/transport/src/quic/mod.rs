@@ -22,6 +22,7 @@ mod silence;
 mod socket;
 mod stream;
 mod tick;
+mod transmitter;
 mod tuning;
 
 pub(crate) use connection::QuicConnection;
