@@ -8,6 +8,7 @@ use serde::de::{self, DeserializeSeed, IntoDeserializer, Visitor};
 
 use crate::{
     DecodeError, DecodeErrorKind, Input,
+    encoder::MAX_INLINE_NUMBER,
     field::{FALLBACK_VARIANT, OPTIONAL, REQUIRED},
 };
 
@@ -17,6 +18,11 @@ const MAX_MESSAGE_LIST_BYTES: usize = 256 << 20;
 const MAX_RECORD_EXPANSION: usize = 64;
 /// The value of [`Fields::input_tag`] after the last field of the input.
 const END_TAG: u32 = u32::MAX;
+
+/// The first byte of a CBOR item is the sum of its major type and a number.
+const MAJOR_UNSIGNED: u8 = 0x00;
+const MAJOR_ARRAY: u8 = 0x80;
+const MAJOR_MAP: u8 = 0xa0;
 
 type Result<T> = std::result::Result<T, DecodeError>;
 
@@ -92,12 +98,33 @@ impl<'de> Decoder<'de> {
         }
     }
 
+    /// Consumes the next item's header if it is one byte, of the type `major_type`, and returns its
+    /// number. Most headers are, and the general functions take several times as long.
+    #[inline]
+    fn try_read_short_header(&mut self, major_type: u8) -> Option<u8> {
+        let position = self.cbor.position();
+        let number = self.cbor.input().get(position)?.wrapping_sub(major_type);
+        (usize::from(number) <= MAX_INLINE_NUMBER).then(|| {
+            self.cbor.set_position(position + 1);
+            number
+        })
+    }
+
+    /// The same for the header of a value, which may be absent.
+    #[inline]
+    fn try_read_short_value(&mut self, major_type: u8) -> Option<u8> {
+        (self.source == Source::Item).then(|| self.try_read_short_header(major_type))?
+    }
+
     fn read_bool(&mut self) -> Result<bool> {
         self.read_item(minicbor::Decoder::bool)
     }
 
     fn read_unsigned(&mut self) -> Result<u64> {
-        self.read_item(minicbor::Decoder::u64)
+        match self.try_read_short_value(MAJOR_UNSIGNED) {
+            Some(number) => Ok(number.into()),
+            None => self.read_item(minicbor::Decoder::u64),
+        }
     }
 
     fn read_signed(&mut self) -> Result<i64> {
@@ -145,12 +172,19 @@ impl<'de> Decoder<'de> {
     }
 
     fn read_map_length(&mut self) -> Result<usize> {
+        if let Some(length) = self.try_read_short_value(MAJOR_MAP) {
+            return self.check_length(Some(length.into()));
+        }
         let length = self.read_item(|cbor| cbor.map().map(Some))?;
         length.map_or(Ok(0), |length| self.check_length(length))
     }
 
     /// `zero_length` is the number of elements of an absent value.
     fn read_array_header(&mut self, zero_length: usize) -> Result<Elements<'de>> {
+        if let Some(length) = self.try_read_short_value(MAJOR_ARRAY) {
+            let count = self.check_length(Some(length.into()))?;
+            return Ok(Elements { source: Source::Item, count, bytes: &[] });
+        }
         Ok(match self.peek_type()? {
             None => Elements { source: Source::Zero, count: zero_length, bytes: &[] },
             Some(Type::Bytes) => {
@@ -202,7 +236,10 @@ impl<'de> Decoder<'de> {
             return Ok(());
         }
         self.fields.unread_count -= 1;
-        let key = self.cbor.i32()?;
+        let key = match self.try_read_short_header(MAJOR_UNSIGNED) {
+            Some(tag) => tag.into(),
+            None => self.cbor.i32()?,
+        };
         self.fields.is_input_optional = key < 0;
         self.fields.input_tag = key.max(-1 - key) as u32;
         if self.fields.input_tag < min_tag {

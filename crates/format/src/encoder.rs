@@ -14,7 +14,7 @@ use serde::{
 use crate::field::{OPTIONAL, REQUIRED};
 
 /// The largest number that the first byte of a CBOR item holds.
-const MAX_INLINE_NUMBER: usize = 23;
+pub(crate) const MAX_INLINE_NUMBER: usize = 23;
 /// The bits in which the first byte of an array differs from that of a byte string.
 const ARRAY_TO_BYTE_STRING: u8 = 0x80 ^ 0x40;
 
