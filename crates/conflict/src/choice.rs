@@ -1,17 +1,34 @@
 //! What the application has chosen for each row that a conflict has listed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::script::{RowChange, RowChangeKind, Value};
+use lazypage_core::{
+    TransactionId,
+    script::{RowChange, RowChangeKind, Value},
+};
 use lazypage_replica::FailedWrite;
 
 use super::{
-    Resolution, RowCause, RowConflict, compute_cell_hash, encode_row_key,
-    listing::Listing,
-    recording::Recording,
-    rewrite::is_query,
+    Resolution, RowCause, RowConflict, WriteConflict, compute_cell_hash, encode_row_key,
+    recording::{Recording, is_query},
     transitions::{Transition, merge_listed_changes},
 };
+
+/// One conflict, and what its resolution needs to know about the rebase that has described it.
+pub(super) struct Listing {
+    pub conflict: WriteConflict,
+    /// The writes that have run, so that all their differences are listed.
+    pub run_ids: BTreeSet<TransactionId>,
+    /// The writes that have a row in the conflict.
+    pub differing_ids: BTreeSet<TransactionId>,
+    /// The keys of the absent rows that the writes insert. An update of an absent row is left out, so
+    /// that insert must be in the same write, or in a later one that has run.
+    pub restorable_keys: BTreeSet<Vec<u8>>,
+    /// See `RebasedWrite::destroyed_cells`.
+    pub destroyed_cells: BTreeSet<u64>,
+    /// The changed reads of all writes, by `encode_read_cells`.
+    pub read_cells: BTreeSet<Vec<u8>>,
+}
 
 /// The conflict that is being resolved.
 pub(super) struct Choice<'a> {

@@ -6,7 +6,7 @@ use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Value, token
 
 use super::{
     RowCause, RowConflict, edits::has_assigned_key, encode_row_key, rewrite::Form,
-    rowids::MovedRowids, run::StatementRun,
+    rowids::MovedRowids, statement_run::StatementRun,
 };
 
 #[derive(Default)]

@@ -25,6 +25,7 @@ mod rewrite;
 mod rowids;
 mod run;
 mod side_effects;
+mod statement_run;
 mod transitions;
 mod vacated_keys;
 mod verification;
@@ -34,7 +35,6 @@ use std::{fmt, str::FromStr};
 pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
 pub use listing::{FailedWrites, Groups};
-pub use resolution::Resolution;
 use serde::Serialize;
 
 /// One value that another device has changed.
@@ -144,6 +144,20 @@ fn encode_row_key(table: &str, key: &[(String, Value)]) -> Vec<u8> {
 /// Queued writes store these hashes, so the function must never change.
 fn compute_cell_hash(table: &str, key: &[(String, Value)], column: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&encode_value(&(table, key, column)))
+}
+
+/// Which values a conflict ends with. The other changes of the same writes are kept.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Resolution {
+    /// This device's values replace the current ones.
+    KeepMine,
+    /// The current values stay. If no row of the conflict is [`RowCause::Assigned`], the refused
+    /// writes are discarded, with the later edits of the same values.
+    KeepTheirs,
+    /// These values, by column name, replace the assigned ones. Other columns keep this device's.
+    Values(Vec<(String, Value)>),
+    /// One of the other resolutions for each row of the conflict, in order.
+    PerRow(Vec<Resolution>),
 }
 
 /// Identifies a conflict with the values that it showed. `to_string` and `parse` convert to and

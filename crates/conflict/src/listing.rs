@@ -10,6 +10,7 @@ use lazypage_replica::{FailedWrite, ReplicaState};
 
 use super::{
     ConflictToken, RowCause, RowConflict, ScratchDatabase, WriteConflict,
+    choice::Listing,
     database::{Scratch, quote_identifier},
     edits::EditedRow,
     encode_value,
@@ -21,22 +22,6 @@ use super::{
 /// The writes of some conflicts, in the order of the outbox.
 #[derive(Debug, PartialEq)]
 pub struct FailedWrites(pub(super) Vec<FailedWrite>);
-
-/// One conflict, and what its resolution needs to know about the rebase that has described it.
-pub(super) struct Listing {
-    pub conflict: WriteConflict,
-    /// The writes that have run, so that all their differences are listed.
-    pub run_ids: BTreeSet<TransactionId>,
-    /// The writes that have a row in the conflict.
-    pub differing_ids: BTreeSet<TransactionId>,
-    /// The keys of the absent rows that the writes insert. An update of an absent row is left out, so
-    /// that insert must be in the same write, or in a later one that has run.
-    pub restorable_keys: BTreeSet<Vec<u8>>,
-    /// See [`RebasedWrite::destroyed_cells`].
-    pub destroyed_cells: BTreeSet<u64>,
-    /// The changed reads of all writes, by [`encode_read_cells`].
-    read_cells: BTreeSet<Vec<u8>>,
-}
 
 /// Encodes each [`RowCause::Read`] row of the write `id`, each of its current values, and each of
 /// [`RebasedWrite::keyless_read_digests`].

@@ -9,7 +9,7 @@ use lazypage_replica::FailedWrite;
 
 use super::{
     RowCause, RowConflict, choice::Choice, compute_cell_hash, replaced_rows::Refusals,
-    run::StatementRun, verification::CellHistory,
+    statement_run::StatementRun, verification::CellHistory,
 };
 
 /// Iterates over the rowid and the values of each sampled row of `parent`.

@@ -243,3 +243,10 @@ impl Recording {
         self.statements.iter().flat_map(|statement| &statement.changes)
     }
 }
+
+/// Returns whether the recorded `statement` is a SELECT.
+pub(super) fn is_query(statement: &Statement) -> bool {
+    let first = tokenize(&statement.sql).next();
+    first.is_some_and(|first| ["SELECT", "WITH", "VALUES"].iter().any(|it| first.is_keyword(it)))
+        && Syntax::parse_sql(&statement.sql).is_none()
+}

@@ -7,27 +7,14 @@ use lazypage_core::{
 use lazypage_replica::{Replacement, ResolvedWrites, WriteMode};
 
 use super::{
-    ColumnConflict, ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
-    choice::Choice,
+    ColumnConflict, ConflictToken, FailedWrites, Resolution, RowCause, RowConflict,
+    ScratchDatabase,
+    choice::{Choice, Listing},
     database::{Scratch, is_script_failure},
     derived_values::{accepts_added_values, check_explicit_values},
-    listing::{Listing, list_conflict},
+    listing::list_conflict,
     rebase::Rebase,
 };
-
-/// Which values a conflict ends with. The other changes of the same writes are kept.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Resolution {
-    /// This device's values replace the current ones.
-    KeepMine,
-    /// The current values stay. If no row of the conflict is [`RowCause::Assigned`], the refused
-    /// writes are discarded, with the later edits of the same values.
-    KeepTheirs,
-    /// These values, by column name, replace the assigned ones. Other columns keep this device's.
-    Values(Vec<(String, Value)>),
-    /// One of the other resolutions for each row of the conflict, in order.
-    PerRow(Vec<Resolution>),
-}
 
 impl Resolution {
     pub(super) fn select_for_row(&self, index: usize) -> &Self {

@@ -11,7 +11,7 @@ use std::{
 
 use lazypage_core::script::{
     AssignedRowid, ChangeSource, RowChange, RowChangeKind, Script, Setting, Statement,
-    StatementOrigin, StatementRecord, Value, tokens::tokenize,
+    StatementOrigin, StatementRecord, Value,
 };
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
     edits::{EditedRow, find_new_key, has_assigned_key},
     encode_value,
     pinning::{Syntax, build_bind_statement},
-    recording::{Recording, StatementChanges},
+    recording::{Recording, StatementChanges, is_query},
 };
 
 /// How a statement takes part in the resolved write.
@@ -106,13 +106,6 @@ impl From<Statement> for Part {
     fn from(statement: Statement) -> Self {
         Self { statement, ordinal: None, changes: Vec::new() }
     }
-}
-
-/// Returns whether the recorded `statement` is a SELECT.
-pub(super) fn is_query(statement: &Statement) -> bool {
-    let first = tokenize(&statement.sql).next();
-    first.is_some_and(|first| ["SELECT", "WITH", "VALUES"].iter().any(|it| first.is_keyword(it)))
-        && Syntax::parse_sql(&statement.sql).is_none()
 }
 
 /// Returns the assigned rowids of `changes`, for one statement that makes them in this order.

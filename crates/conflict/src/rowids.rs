@@ -9,7 +9,7 @@ use lazypage_core::script::{
 };
 use lazypage_replica::{find_value_integers, is_rowid_known};
 
-use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};
+use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, statement_run::StatementRun};
 
 /// The recorded rowids that the rebased inserts have not received.
 #[derive(Default)]

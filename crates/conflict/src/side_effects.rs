@@ -16,7 +16,7 @@ use super::{
     encode_row_key,
     recording::{CATALOG_NAME, iterate_ddl_tables, iterate_row_tables, iterate_tables},
     rewrite::Form,
-    run::StatementRun,
+    statement_run::StatementRun,
     transitions::{
         Transition, Transitions, find_value, merge_listed_changes, merge_sampled_changes,
     },

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    RowCause, choice::Choice, edits::find_new_key, encode_row_key, run::StatementRun,
+    RowCause, choice::Choice, edits::find_new_key, encode_row_key, statement_run::StatementRun,
     transitions::Transition,
 };
 

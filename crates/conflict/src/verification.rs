@@ -23,8 +23,8 @@ use super::{
     encode_row_key, encode_value,
     recording::{Recording, iterate_tables},
     rewrite::Form,
-    run::StatementRun,
     side_effects::Differences,
+    statement_run::StatementRun,
     transitions::Transitions,
     vacated_keys::VacatedKeys,
 };
