@@ -51,3 +51,12 @@ first had arrived. A reply and an event use different channels, and no order is 
   only page. With a pause of 2 s the test failed 3 of 3 times. It now keeps that pause, and has 32 random pages between the two.
 - `new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_successor` counts requests. By reading, a stall of 300 ms hedged one. It now
   compares the counts after each of 40 calls, except after an interactive one that took that long. Half are bulk calls, which are never hedged.
+
+## A shared cluster for the fault cases
+
+Each case starts a cluster of its own, and the guess was that this takes much of their time. It does not. In one run on a busy machine, 705
+cases took 8,641 s in total. The 152 cases above 15 s took 74% of that.
+
+343 cases use the default cluster and appear to inject no fault. Starting a cluster, creating a volume and stopping the cluster took 1.5 s
+in each of three runs. Sharing would save at most 515 s, or about 32 s of wall time with 16 jobs. In exchange, one case's load or crash
+could fail another. It was not built.

@@ -62,3 +62,7 @@ The commit is a write call with the attempt's id. So the existing rules for a ch
 ## Ids
 The attempts use the ids of `retry_write`: the same id after `StaleSnapshot`, and a derived one after a recorded refusal. If a copy of the
 replica retries a refused attempt, only one of the two commits.
+
+## Under faults
+Eight threads on four replicas incremented one row for 45 s, in both modes, while the leader was killed or paused six times. Two runs had
+2,924 and 2,856 commits. Each returned value was logged once, the values had no gap, and the 7 calls that timed out had applied nothing.
