@@ -130,8 +130,12 @@ impl Driver {
         (!is_closed).then_some(deadline)
     }
 
-    /// Returns when a server gives up on its client.
+    /// Returns when a server gives up on its client. A draining connection has no such deadline: once
+    /// past, it would run the driver in every round.
     fn get_close_deadline(&self, state: &ConnectionState) -> Option<Instant> {
+        if state.error.is_some() {
+            return None;
+        }
         let unanswered_time = self.unanswered_time.filter(|_| !state.streams.is_empty());
         let acknowledgement_deadline = unanswered_time.map(|time| time + ACKNOWLEDGEMENT_TIMEOUT);
         acknowledgement_deadline.into_iter().chain(self.handshake_deadline).min()
