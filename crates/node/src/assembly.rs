@@ -84,7 +84,10 @@ impl Node {
         let decoded_bytes = budget_bytes
             - worker_count * WORKER_MEMORY_BYTES
             - budget_bytes / ENCODED_REQUEST_DIVISOR;
-        let inline_pool = Arc::new(InlinePool::new(layer_store.get_page_arena().clone()));
+        let inline_pool = Arc::new(InlinePool::new(
+            layer_store.get_page_arena().clone(),
+            tuning.inline_sql_memory_bytes,
+        ));
         Ok(Self {
             id,
             name,

@@ -57,9 +57,13 @@ pub struct Tuning {
     pub checkpoint_interval: Duration,
     /// A shard refuses writes with `Overloaded` while its unflushed writes have this size.
     pub max_backlog_bytes: u64,
-    /// The memory of all requests and their SQL. Half of it is for the worker processes of long
+    /// The memory of all requests and their long SQL. Half of it is for the worker processes of long
     /// scripts, at 192 MiB each. At least 512 MiB.
     pub request_memory_bytes: usize,
+    /// The memory of the worker processes of short scripts, at 96 MiB or more each. It is omitted if
+    /// it is the default, so that an earlier release can read a generated file.
+    #[serde(skip_serializing_if = "is_default_inline_sql_memory")]
+    pub inline_sql_memory_bytes: usize,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// Release 0.1.0 wrote this key, as `0s`, into every file that it generated.
@@ -69,6 +73,10 @@ pub struct Tuning {
     /// Presented to browsers, which do not trust the cluster's own authority.
     pub browser_certificate: Option<BrowserCertificate>,
     pub placement: PlacementConfig,
+}
+
+fn is_default_inline_sql_memory(byte_count: &usize) -> bool {
+    *byte_count == Tuning::default().inline_sql_memory_bytes
 }
 
 fn accept_zero_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
@@ -94,6 +102,7 @@ impl Default for Tuning {
             browser_certificate: None,
             placement: PlacementConfig::default(),
             request_memory_bytes: 1536 << 20,
+            inline_sql_memory_bytes: 1 << 30,
             memory_cache_bytes: 2 << 30,
             disk_cache_bytes: 2 << 30,
             object_storage_delay: (),

@@ -32,6 +32,7 @@ use crate::{
     operations::cluster::{Location, check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
+    sandbox::MIN_INLINE_WORKER_BYTES,
     test_hooks::TestHooks,
     topology::{
         MembershipMarkers, PeerNetwork, create_guarded_handler, create_peer_handler, read_busy_time,
@@ -283,6 +284,11 @@ fn start_node(
         tuning.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES,
         "request_memory_bytes is {}, below the minimum of {MIN_REQUEST_MEMORY_BYTES}",
         tuning.request_memory_bytes
+    );
+    anyhow::ensure!(
+        tuning.inline_sql_memory_bytes >= MIN_INLINE_WORKER_BYTES,
+        "inline_sql_memory_bytes is {}, below the minimum of {MIN_INLINE_WORKER_BYTES}",
+        tuning.inline_sql_memory_bytes
     );
     let shard_clock = clock.clone();
     let shard_config = ShardConfig {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     InlinePool, PageList, ScriptResult,
+    inline_pool::SlotLease,
     inline_worker::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
     protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
@@ -149,8 +150,8 @@ impl InlineRunner {
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
         let job = create_job(&self.pages, script, &options, FATAL_CPU_TIME);
-        let mut worker = self
-            .pool
+        let pool = self.pool.clone();
+        let (lease, mut worker) = pool
             .acquire_worker(job.volume_id, previous.as_ref())
             .map_err(Interruption::NoWorker)?;
         let previous_id = previous.map(|id| *id);
@@ -163,13 +164,15 @@ impl InlineRunner {
             confirmed_version,
             kept_ids,
             connection_id,
+            max_retained_bytes: pool.max_retained_bytes,
         };
-        self.serve_job(worker, NodeMessage::RunInline(Box::new(job)))
+        self.serve_job(lease, worker, NodeMessage::RunInline(Box::new(job)))
     }
 
     /// Sends `message`, and then pages until the script ends.
     fn serve_job(
         &mut self,
+        lease: SlotLease<'_>,
         mut worker: InlineWorker,
         mut message: NodeMessage<'_>,
     ) -> Result<ScriptResult, Interruption> {
@@ -202,8 +205,8 @@ impl InlineRunner {
             }
             let index = match event {
                 WorkerEvent::PageMiss(index) => index,
-                WorkerEvent::FinishedInline { result, cpu_time } => {
-                    self.cpu_time = cpu_time;
+                WorkerEvent::FinishedInline { result, cpu_time, is_full } => {
+                    (self.cpu_time, worker.is_full) = (cpu_time, is_full);
                     break result;
                 }
                 _ => return Err(error!(Internal, "a SQL worker lost its turn").into()),
@@ -232,7 +235,7 @@ impl InlineRunner {
             read_ahead.record_batch(index, batch.len());
             message = NodeMessage::Pages(batch);
         };
-        self.pool.release_worker(worker);
+        lease.release_worker(worker);
         pages.view.confirm_shared_reads(&shared_indexes)?;
         metrics::counter!("lazypage_shared_page_reads_total")
             .increment(shared_indexes.len() as u64);

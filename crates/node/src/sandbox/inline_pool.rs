@@ -1,69 +1,232 @@
-//! The inline workers of a node, and the choice of one for a job.
+//! The inline workers of a node, their memory budget, and the choice of one for a job.
 //!
-//! A thread blocks while it uses one, so there are at most as many as threads that serve requests.
+//! A thread blocks while it uses a worker, or waits for one. A volume's jobs go to its *home* worker,
+//! which has its parsed schema and compiled statements, unless that worker is busy.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use lazypage_core::{Result, VolumeId};
 use lazypage_layers::PageArena;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
+use quick_cache::unsync::Cache;
 
 use super::{
+    inline_process::FATAL_HEAP_BYTES,
     inline_worker::{ConnectionId, InlineWorker},
-    worker_pool::IDLE_TIMEOUT,
 };
+
+/// The least memory of one worker, and so of a pool.
+pub const MIN_INLINE_WORKER_BYTES: usize = 96 << 20;
+/// The memory of a worker apart from its heap and the shared pages.
+const PROCESS_BYTES: usize = 8 << 20;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The number of volumes whose home is known.
+const MAX_HOME_COUNT: usize = 1 << 15;
+
+enum Slot<W> {
+    Empty,
+    /// With the time of its last use.
+    Idle(W, Instant),
+    Leased,
+}
+
+/// What the choice of a worker depends on.
+trait Candidate {
+    fn has_connection(&self, id: &ConnectionId) -> bool;
+    /// Returns whether a further volume would displace another one.
+    fn is_full(&self) -> bool;
+}
+
+impl Candidate for InlineWorker {
+    fn has_connection(&self, id: &ConnectionId) -> bool {
+        self.has_connection(id)
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full
+    }
+}
+
+struct Slots<W> {
+    slots: Vec<Slot<W>>,
+    /// The index of each volume's home slot.
+    homes: Cache<VolumeId, usize>,
+}
+
+impl<W: Candidate> Slots<W> {
+    fn new(slot_count: usize) -> Self {
+        let slots = (0..slot_count).map(|_| Slot::Empty).collect();
+        Self { slots, homes: Cache::new(MAX_HOME_COUNT) }
+    }
+
+    /// Returns the index of an idle or empty slot, unless all are leased.
+    fn choose_slot(
+        &mut self,
+        volume_id: VolumeId,
+        connection: Option<&ConnectionId>,
+    ) -> Option<usize> {
+        let slots = &self.slots;
+        let list_idle = || {
+            slots.iter().enumerate().filter_map(|(index, slot)| match slot {
+                Slot::Idle(worker, time) => Some((index, worker, *time)),
+                Slot::Empty | Slot::Leased => None,
+            })
+        };
+        let find_empty = || slots.iter().position(|slot| matches!(slot, Slot::Empty));
+        // Filling one worker after another keeps few processes in the processors' caches.
+        let find_unfilled = || list_idle().find(|idle| !idle.1.is_full()).map(|idle| idle.0);
+        let find_oldest = || list_idle().min_by_key(|idle| idle.2).map(|idle| idle.0);
+        let continued =
+            connection.and_then(|id| list_idle().find(|idle| idle.1.has_connection(id)));
+        if let Some((index, ..)) = continued {
+            return Some(index);
+        }
+        match self.homes.get(&volume_id).map(|index| (*index, &slots[*index])) {
+            Some((index, Slot::Idle(..))) => Some(index),
+            Some((_, Slot::Leased)) => list_idle().next().map(|idle| idle.0).or_else(find_empty),
+            Some((_, Slot::Empty)) | None => {
+                let index = find_unfilled().or_else(find_empty).or_else(find_oldest)?;
+                self.homes.insert(volume_id, index);
+                Some(index)
+            }
+        }
+    }
+}
 
 pub struct InlinePool {
     /// The node's pages, which each worker maps.
     arena: Arc<PageArena>,
-    /// Least recently used first, each with the time of that use.
-    idle_workers: Mutex<Vec<(InlineWorker, Instant)>>,
+    /// The heap that each worker may keep between two jobs.
+    pub(super) max_retained_bytes: usize,
+    slots: Mutex<Slots<InlineWorker>>,
+    slot_released: Condvar,
+}
+
+/// The right to one slot. Dropping it without a worker leaves the slot empty.
+pub(super) struct SlotLease<'a> {
+    pool: &'a InlinePool,
+    index: usize,
+    idle_worker: Option<InlineWorker>,
+}
+
+impl SlotLease<'_> {
+    /// Makes `worker`, whose job has ended, available to other threads.
+    pub fn release_worker(mut self, worker: InlineWorker) {
+        self.idle_worker = Some(worker);
+    }
+}
+
+impl Drop for SlotLease<'_> {
+    fn drop(&mut self) {
+        let slot = self.idle_worker.take().map(|worker| Slot::Idle(worker, Instant::now()));
+        self.pool.slots.lock().slots[self.index] = slot.unwrap_or(Slot::Empty);
+        self.pool.slot_released.notify_one();
+    }
 }
 
 impl InlinePool {
-    pub fn new(arena: Arc<PageArena>) -> Self {
-        Self { arena, idle_workers: Mutex::default() }
+    /// Creates a pool whose workers take at most `budget_bytes` together.
+    pub fn new(arena: Arc<PageArena>, budget_bytes: usize) -> Self {
+        // The runtime has a thread for each core, and QUIC has one for every four.
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = core_count + core_count.div_ceil(4);
+        let slot_count = (budget_bytes / MIN_INLINE_WORKER_BYTES).clamp(1, thread_count);
+        let heap_bytes =
+            (budget_bytes / slot_count).saturating_sub(PROCESS_BYTES + FATAL_HEAP_BYTES);
+        Self {
+            arena,
+            // The rest is for the allocator's fragmentation.
+            max_retained_bytes: heap_bytes / 5 * 4,
+            slots: Mutex::new(Slots::new(slot_count)),
+            slot_released: Condvar::new(),
+        }
     }
 
-    fn start_worker(&self) -> Result<InlineWorker> {
-        InlineWorker::start(self.arena.get_descriptor())
-    }
-
-    /// Takes an idle worker, preferably one that has `connection` or knows the volume, or starts one.
+    /// Takes or starts a worker for a job on the volume. It blocks while all are in use, which the
+    /// limits of an inline run bound.
     pub(super) fn acquire_worker(
         &self,
         volume_id: VolumeId,
         connection: Option<&ConnectionId>,
-    ) -> Result<InlineWorker> {
-        let idle = {
-            let mut workers = self.idle_workers.lock();
-            let index = connection
-                .and_then(|id| workers.iter().rposition(|(worker, _)| worker.has_connection(id)))
-                .or_else(|| workers.iter().rposition(|(worker, _)| worker.knows_volume(volume_id)))
-                .or(workers.len().checked_sub(1));
-            index.map(|index| workers.remove(index).0)
+    ) -> Result<(SlotLease<'_>, InlineWorker)> {
+        let mut slots = self.slots.lock();
+        let index = loop {
+            match slots.choose_slot(volume_id, connection) {
+                Some(index) => break index,
+                None => self.slot_released.wait(&mut slots),
+            }
         };
-        let mut worker = idle.map_or_else(|| self.start_worker(), Ok)?;
-        worker.record_volume(volume_id);
-        Ok(worker)
+        let slot = std::mem::replace(&mut slots.slots[index], Slot::Leased);
+        drop(slots);
+        let lease = SlotLease { pool: self, index, idle_worker: None };
+        match slot {
+            Slot::Idle(worker, _) => Ok((lease, worker)),
+            Slot::Empty | Slot::Leased => {
+                Ok((lease, InlineWorker::start(self.arena.get_descriptor())?))
+            }
+        }
     }
 
-    /// Makes `worker`, whose job has ended, available to other threads.
-    pub(super) fn release_worker(&self, worker: InlineWorker) {
-        self.idle_workers.lock().push((worker, Instant::now()));
-    }
-
-    /// Drops the workers that have died or been idle for long, and keeps one ready.
+    /// Drops the workers that have died or been idle for long, and keeps the first one ready.
     pub fn run_maintenance(&self) {
-        let mut workers = self.idle_workers.lock();
-        workers.retain_mut(|(worker, _)| worker.is_running());
-        while workers.len() > 1 && workers[0].1.elapsed() > IDLE_TIMEOUT {
-            workers.remove(0);
+        let mut slots = self.slots.lock();
+        for (index, slot) in slots.slots.iter_mut().enumerate() {
+            if let Slot::Idle(worker, time) = slot
+                && (!worker.is_running() || (index > 0 && time.elapsed() > IDLE_TIMEOUT))
+            {
+                *slot = Slot::Empty;
+            }
         }
-        if workers.is_empty() {
-            drop(workers);
+        if matches!(slots.slots[0], Slot::Empty) {
+            slots.slots[0] = Slot::Leased;
+            drop(slots);
             // The next script reports a failure.
-            _ = self.start_worker().map(|worker| self.release_worker(worker));
+            let idle_worker = InlineWorker::start(self.arena.get_descriptor()).ok();
+            drop(SlotLease { pool: self, index: 0, idle_worker });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default)]
+    struct TestWorker {
+        connection_id: u64,
+        is_full: bool,
+    }
+
+    impl Candidate for TestWorker {
+        fn has_connection(&self, id: &ConnectionId) -> bool {
+            self.connection_id == **id
+        }
+
+        fn is_full(&self) -> bool {
+            self.is_full
+        }
+    }
+
+    fn create_idle_slot(connection_id: u64, is_full: bool) -> Slot<TestWorker> {
+        Slot::Idle(TestWorker { connection_id, is_full }, Instant::now())
+    }
+
+    #[test]
+    fn volume_returns_to_its_home_and_a_full_worker_gets_no_further_volume() {
+        let (mut slots, [first, second]) = (Slots::new(2), [VolumeId([1; 16]), VolumeId([2; 16])]);
+        slots.slots[0] = create_idle_slot(7, false);
+        assert_eq!(slots.choose_slot(first, None), Some(0));
+        slots.slots[0] = create_idle_slot(7, true);
+        assert_eq!(slots.choose_slot(second, None), Some(1));
+        slots.slots[1] = Slot::Leased;
+        assert_eq!(slots.choose_slot(second, None), Some(0));
+        slots.slots[1] = create_idle_slot(8, false);
+        assert_eq!([first, second].map(|id| slots.choose_slot(id, None)), [Some(0), Some(1)]);
+        assert_eq!(slots.choose_slot(first, Some(&Arc::new(8))), Some(1));
+        slots.slots = vec![Slot::Leased, Slot::Leased];
+        assert_eq!([first, VolumeId([3; 16])].map(|id| slots.choose_slot(id, None)), [None; 2]);
     }
 }

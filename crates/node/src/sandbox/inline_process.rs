@@ -17,7 +17,6 @@ use super::{
     ScriptResult,
     heap_limit::{get_heap_growth, limit_heap},
     inline::MAX_CPU_TIME,
-    inline_worker::IDLE_CONNECTION_COUNT,
     pipes::WorkerDescriptors,
     protocol::{InlineJob, NodeMessage, WorkerEvent},
     remote_source::{Channel, RemoteSource},
@@ -25,9 +24,9 @@ use super::{
 };
 
 /// The process aborts if one script makes its heap grow by more.
-const FATAL_HEAP_BYTES: usize = 32 << 20;
-/// Between two jobs, connections are closed until they hold no more than this.
-const MAX_RETAINED_BYTES: isize = 32 << 20;
+pub const FATAL_HEAP_BYTES: usize = 32 << 20;
+/// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
+const MAX_VOLUME_COUNT: usize = 4096;
 
 /// By [`InlineJob::connection_id`]. A dropped one returns to its pool.
 type KeptConnections<'a> = BTreeMap<u64, PooledConnection<'a, RemoteSource>>;
@@ -40,12 +39,13 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
     let frames = frames.map(Arc::new);
     let channel = &Arc::new(Mutex::new(Channel::new(reader, writer)));
     load_code()?;
-    let pool = ConnectionPool::with_capacity(IDLE_CONNECTION_COUNT);
+    let pool = ConnectionPool::with_capacity(MAX_VOLUME_COUNT);
     let mut kept_connections = KeptConnections::new();
     loop {
         let NodeMessage::RunInline(job) = channel.lock().receive_message()? else {
             bail!(Internal, "the node sent a message out of turn")
         };
+        let max_retained_bytes = isize::try_from(job.max_retained_bytes).unwrap_or(isize::MAX);
         let initial_time = read_thread_cpu_time().unwrap_or_default();
         replace_cpu_timer(job.job.max_cpu_time);
         let result = limit_heap(FATAL_HEAP_BYTES, || {
@@ -55,8 +55,9 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
         let cpu_time = read_thread_cpu_time().unwrap_or_default().saturating_sub(initial_time);
         // A script that ends with a long call was not interrupted, but must earn its penalty too.
         let result = result.filter(|_| cpu_time <= MAX_CPU_TIME);
-        channel.lock().send_event(WorkerEvent::FinishedInline { result, cpu_time })?;
-        while get_heap_growth() > MAX_RETAINED_BYTES
+        let is_full = get_heap_growth() > max_retained_bytes / 4 * 3;
+        channel.lock().send_event(WorkerEvent::FinishedInline { result, cpu_time, is_full })?;
+        while get_heap_growth() > max_retained_bytes
             && (pool.close_oldest_connection() || kept_connections.pop_first().is_some())
         {}
     }
@@ -79,8 +80,15 @@ fn run_inline_job<'a>(
     pool: &'a ConnectionPool<RemoteSource>,
     kept_connections: &mut KeptConnections<'a>,
 ) -> Option<Result<ScriptResult>> {
-    let InlineJob { job, shared_pages, previous_id, confirmed_version, kept_ids, connection_id } =
-        job;
+    let InlineJob {
+        job,
+        shared_pages,
+        previous_id,
+        confirmed_version,
+        kept_ids,
+        connection_id,
+        ..
+    } = job;
     let mut connection = previous_id.and_then(|id| kept_connections.remove(&id));
     kept_connections.retain(|id, _| kept_ids.contains(id));
     let source = RemoteSource::new(channel.clone(), &job, frames.zip(shared_pages));

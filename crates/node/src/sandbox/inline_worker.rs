@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Result, VolumeId};
+use lazypage_core::Result;
 use tokio::process::Child;
 
 use super::{
@@ -27,8 +27,6 @@ use super::{
 const PIPE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A worker keeps this many connections with their page caches.
 const MAX_KEPT_CONNECTION_COUNT: usize = 16;
-/// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
-pub const IDLE_CONNECTION_COUNT: usize = 1024;
 const MAX_REPLY_BYTES: usize = 8 << 20;
 
 /// Names a worker's connection as one run has left it. The worker may keep it until this is dropped.
@@ -42,15 +40,15 @@ pub struct InlineWorker {
     processor: Option<usize>,
     /// Newest first.
     kept_connections: VecDeque<Weak<u64>>,
-    /// The volumes for which it probably has a connection, newest first.
-    recent_volumes: VecDeque<VolumeId>,
+    /// Whether its retained heap was near the limit after its last job.
+    pub is_full: bool,
 }
 
 impl InlineWorker {
     fn new(process: Child, pipes: NodePipes) -> Self {
         let pipes = BufReader::with_capacity(READ_BUFFER_BYTES, pipes);
-        let (processor, kept_connections, recent_volumes) = Default::default();
-        Self { process, pipes, processor, kept_connections, recent_volumes }
+        let (processor, kept_connections, is_full) = Default::default();
+        Self { process, pipes, processor, kept_connections, is_full }
     }
 
     pub fn start(shared_memory: Option<BorrowedFd<'_>>) -> Result<Self> {
@@ -69,18 +67,6 @@ impl InlineWorker {
 
     pub fn has_connection(&self, id: &ConnectionId) -> bool {
         self.kept_connections.iter().any(|kept_id| kept_id.as_ptr() == Arc::as_ptr(id))
-    }
-
-    /// Returns whether it probably has an idle connection for the volume.
-    pub fn knows_volume(&self, volume_id: VolumeId) -> bool {
-        self.recent_volumes.contains(&volume_id)
-    }
-
-    /// Records that its next job is for the volume.
-    pub fn record_volume(&mut self, volume_id: VolumeId) {
-        self.recent_volumes.retain(|other| *other != volume_id);
-        self.recent_volumes.push_front(volume_id);
-        self.recent_volumes.truncate(IDLE_CONNECTION_COUNT);
     }
 
     /// Returns the connections that the worker is to keep beside that of its next job.

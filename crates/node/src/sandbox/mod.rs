@@ -33,7 +33,7 @@ use lazypage_core::{
 pub use self::{
     heap_limit::LimitedAllocator,
     inline::{InlineRunner, Interruption},
-    inline_pool::InlinePool,
+    inline_pool::{InlinePool, MIN_INLINE_WORKER_BYTES},
     penalties::Penalties,
     protocol::Priority,
     session::SqlSession,

@@ -46,6 +46,8 @@ pub struct InlineJob<'a> {
     /// The other connections that the worker is to keep.
     pub kept_ids: Vec<u64>,
     pub connection_id: u64,
+    /// After the job, the worker closes connections until its heap is no larger.
+    pub max_retained_bytes: usize,
 }
 
 /// How a worker of the pool competes with its node for a processor.
@@ -81,8 +83,9 @@ pub enum WorkerEvent {
     PageMiss(PageIndex),
     /// The outer error is not the script's own.
     Finished(Result<ScriptResult>),
-    /// `result` is absent if the script has reached an inline limit.
-    FinishedInline { result: Option<Result<ScriptResult>>, cpu_time: Duration },
+    /// `result` is absent if the script has reached an inline limit. With `is_full`, the worker has
+    /// little memory for further volumes.
+    FinishedInline { result: Option<Result<ScriptResult>>, cpu_time: Duration, is_full: bool },
     /// The next changed pages. None means that all have been sent.
     MorePages(Result<PageList>),
 }

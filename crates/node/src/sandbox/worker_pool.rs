@@ -22,7 +22,7 @@ use crate::{
 pub const WORKER_MEMORY_BYTES: usize = 192 << 20;
 /// The part of a worker's memory that is not SQLite's heap.
 pub const WORKER_BUFFER_BYTES: usize = 64 << 20;
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The limits on the waiting scripts of a node, of a volume, and of a device on that volume.
 const MAX_WAITER_COUNTS: [usize; 3] = [2048, 512, 128];
