@@ -7,6 +7,7 @@
 
 mod tables;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
@@ -30,7 +31,7 @@ struct CachedCatalog {
     caches: SchemaCaches,
     catalog: Catalog,
     tables: Vec<Rc<SharedTable>>,
-    /// Its key in [`CatalogCache::keys_by_run`].
+    /// As in [`CatalogCache::keys_by_run`].
     last_run_id: u64,
 }
 
@@ -52,6 +53,12 @@ struct VolumeEntry {
     highest_root_page: u32,
     /// `None` if the schema cannot be shared.
     key: Option<CatalogKey>,
+}
+
+struct LoadedCatalog {
+    key: CatalogKey,
+    highest_root_page: u32,
+    statistics_root: Option<u32>,
 }
 
 #[derive(Default)]
@@ -155,8 +162,8 @@ impl CatalogCache {
             key: None,
         };
         match result {
-            Ok(Some((key, highest_root_page))) => {
-                if let Some(root_page) = session.handle.find_statistics_root() {
+            Ok(Some(LoadedCatalog { key, highest_root_page, statistics_root })) => {
+                if let Some(root_page) = statistics_root {
                     entry.statistics = Some((root_page, compute_tree_digest(root_page)?));
                 }
                 (entry.key, entry.highest_root_page) = (Some(key), highest_root_page);
@@ -172,9 +179,8 @@ impl CatalogCache {
         Ok(entry)
     }
 
-    /// Caches the catalog of the current snapshot, and leaves SQLite with its tables. Returns its key
-    /// and its highest root page.
-    fn load_catalog(&mut self, session: &Session) -> Result<Option<(CatalogKey, u32)>> {
+    /// Caches the catalog of the current snapshot, unless an equal one is cached.
+    fn load_catalog(&mut self, session: &Session) -> Result<Option<LoadedCatalog>> {
         let Some((table_rows, highest_root_page)) = read_table_rows(session)? else {
             return Ok(None);
         };
@@ -199,14 +205,12 @@ impl CatalogCache {
         let ids = Vec::from_iter(tables.iter().map(|table| table.id.to_le_bytes()));
         hasher.update(&ids.len().to_le_bytes()).update(ids.as_flattened());
         let key = hasher.update(catalog.get_statistics()).finalize().into();
-        if let Some(cached) = self.catalogs.get(&key) {
-            // SAFETY: this connection has created it, and the session has no statement.
-            unsafe { session.handle.activate_catalog(&cached.catalog) }?;
-        } else {
+        let statistics_root = session.handle.find_statistics_root();
+        if let Entry::Vacant(entry) = self.catalogs.entry(key) {
             let caches = SchemaCaches::new(schema);
-            self.catalogs.insert(key, CachedCatalog { caches, catalog, tables, last_run_id: 0 });
+            entry.insert(CachedCatalog { caches, catalog, tables, last_run_id: 0 });
             self.keys_by_run.insert((0, key));
         }
-        Ok(Some((key, highest_root_page)))
+        Ok(Some(LoadedCatalog { key, highest_root_page, statistics_root }))
     }
 }

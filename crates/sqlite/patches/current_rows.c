@@ -2,17 +2,13 @@
 ** Finds the rows on which a running statement's read cursors stand. src/sqlite/current_rows.rs calls it.
 */
 
-/* Returns the rowid table of the main database that has the b-tree `root_page`, or 0. */
+/* Returns the table of the main database that has the b-tree `root_page`, or 0. See shared_schema.c. */
+static Table *lazypageFindTableByRoot(sqlite3 *db, Pgno root_page);
+
+/* Likewise, if it has rowids. */
 static const Table *lazypageFindRowidTable(sqlite3 *db, Pgno root_page) {
-  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
-  for (; element; element = sqliteHashNext(element)) {
-    const Table *table = sqliteHashData(element);
-    const Index *index = table->pIndex;
-    if (!IsOrdinaryTable(table) || !HasRowid(table)) continue;
-    while (index && index->tnum != root_page) index = index->pNext;
-    if (index || table->tnum == root_page) return table;
-  }
-  return 0;
+  const Table *table = lazypageFindTableByRoot(db, root_page);
+  return table && HasRowid(table) ? table : 0;
 }
 
 /* Returns whether `table` is the application's, and has no primary key other than its rowid. */

@@ -33,22 +33,16 @@ static int lazypage_control_file(BtShared *pBt, int op, void *pArgument){
 
 /* Returns the index of the main database whose b-tree is at `root_page`, or NULL. */
 static Index *lazypage_find_index(sqlite3 *db, Pgno root_page) {
-  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
-  for (; element; element = sqliteHashNext(element)) {
-    Index *index = sqliteHashData(element);
-    if (index->tnum == root_page) return index;
-  }
-  return 0;
+  Table *table = lazypageFindTableByRoot(db, root_page);
+  Index *index = table ? table->pIndex : 0;
+  while (index && index->tnum != root_page) index = index->pNext;
+  return index;
 }
 
 /* Likewise for a table. */
 static Table *lazypage_find_table(sqlite3 *db, Pgno root_page) {
-  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
-  for (; element; element = sqliteHashNext(element)) {
-    Table *table = sqliteHashData(element);
-    if (table->tnum == root_page) return table;
-  }
-  return 0;
+  Table *table = lazypageFindTableByRoot(db, root_page);
+  return table && table->tnum == root_page ? table : 0;
 }
 
 static void lazypage_load_mode(BtShared *pBt){

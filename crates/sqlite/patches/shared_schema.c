@@ -10,7 +10,10 @@
 ** - the order of the foreign keys of each parent, which is the order of their actions.
 ** A view's columns depend on other tables too. Each switch drops them.
 **
-** Invariant: while a catalog is active, the Schema equals the one that SQLite would load from its
+** A switch only *selects* a catalog, whose compiled statements can then run. The next compilation or
+** lookup by name *links* it, which takes time in proportion to the number of tables.
+**
+** Invariant: while a catalog is linked, the Schema equals the one that SQLite would load from its
 ** database, apart from the order of the hash tables' elements. Only DDL and pragmas observe that order.
 */
 
@@ -27,14 +30,16 @@ typedef struct LazypageTable {
 } LazypageTable;
 
 struct LazypageCatalog {
-  /* Set while it is active. */
+  /* Set while it is linked. */
   Schema *schema;
+  /* Set while it is selected. */
+  Schema *selecting_schema;
   int table_count;
   int state_length;
   int action_count;
   /* In the order of sqlite_schema. */
   LazypageTable **tables;
-  /* While it is inactive: FKey.apTrigger of each key that has an action. Statements point to them. */
+  /* Unless it is linked: FKey.apTrigger of each key that has an action. Statements point to them. */
   Trigger **actions;
   /* That of the table sqlite_schema, and then of each of `tables`. */
   LogEst *state;
@@ -141,7 +146,10 @@ static LazypageTable *lazypageTakeTable(sqlite3 *db, Schema *schema) {
   int length;
   if (schema->tblHash.count != 1) return 0;
   table = sqliteHashData(sqliteHashFirst(&schema->tblHash));
-  for (trigger = table->pTrigger; trigger; trigger = trigger->pNext) trigger_count++;
+  for (trigger = table->pTrigger; trigger; trigger = trigger->pNext) {
+    trigger->pLazypageTable = table;
+    trigger_count++;
+  }
   if (IsVirtual(table) || trigger_count != schema->trigHash.count) return 0;
   length = lazypageCopyState(table, 0, LAZYPAGE_COUNT_STATE);
   shared = sqlite3MallocZero(sizeof(LazypageTable) + length * sizeof(LogEst));
@@ -176,7 +184,7 @@ int lazypage_sqlite3_parse_table(sqlite3 *db, const char *rows, int row_count,
   sqlite3HashInit(&schema->trigHash);
   sqlite3HashInit(&schema->fkeyHash);
   schema->pSeqTab = 0;
-  schema->pLazypageCatalog = 0;
+  schema->pLazypageLinked = schema->pLazypageSelected = 0;
   db->init.busy = 1;
   for (; row_count > 0 && data.rc == SQLITE_OK && !db->mallocFailed; row_count--) {
     for (field_index = 0; field_index < 5; field_index++) {
@@ -274,9 +282,9 @@ static void lazypageSwapActions(LazypageCatalog *catalog) {
   }
 }
 
-/* Deactivates the active catalog, if any. Its tables stay linked only if they are retained. */
-static void lazypageDeactivateCatalog(Schema *schema) {
-  LazypageCatalog *catalog = schema->pLazypageCatalog;
+/* Detaches the linked catalog, if any. Its tables stay linked only if they are retained. */
+static void lazypageDetachCatalog(Schema *schema) {
+  LazypageCatalog *catalog = schema->pLazypageLinked;
   int index;
   if (catalog == 0) return;
   lazypageSwapActions(catalog);
@@ -285,12 +293,12 @@ static void lazypageDeactivateCatalog(Schema *schema) {
     if (shared->is_linked && !shared->is_retained) lazypageUnlinkTable(schema, shared);
   }
   catalog->schema = 0;
-  schema->pLazypageCatalog = 0;
+  schema->pLazypageLinked = 0;
 }
 
 static void lazypageUnlinkCatalog(Schema *schema) {
-  if (schema->pLazypageCatalog) sqlite3HashClear(&schema->fkeyHash);
-  lazypageDeactivateCatalog(schema);
+  if (schema->pLazypageLinked) sqlite3HashClear(&schema->fkeyHash);
+  lazypageDetachCatalog(schema);
 }
 
 static void lazypageCopyCatalogState(LazypageCatalog *catalog, int operation) {
@@ -302,19 +310,34 @@ static void lazypageCopyCatalogState(LazypageCatalog *catalog, int operation) {
   }
 }
 
-/* Makes `catalog` the schema of `db`, which runs no statement. After a failure, none is active. */
-int lazypage_sqlite3_activate_catalog(sqlite3 *db, LazypageCatalog *catalog) {
+static void lazypageSelectCatalog(Schema *schema, LazypageCatalog *catalog) {
+  if (schema->pLazypageSelected) schema->pLazypageSelected->selecting_schema = 0;
+  if (catalog) catalog->selecting_schema = schema;
+  schema->pLazypageSelected = catalog;
+  memset(schema->apLazypageTablesByRoot, 0, sizeof(schema->apLazypageTablesByRoot));
+}
+
+/* No statement of `db` may be running. */
+int lazypage_sqlite3_select_catalog(sqlite3 *db, LazypageCatalog *catalog) {
   Schema *schema = db->aDb[0].pSchema;
-  LazypageCatalog *previous = schema->pLazypageCatalog;
-  int index, code = SQLITE_OK;
-  int has_same_tables =
+  assert(db->nVdbeActive == 0);
+  if (!schema->lazypageIsShared) return SQLITE_ERROR;
+  lazypageSelectCatalog(schema, catalog);
+  return SQLITE_OK;
+}
+
+/* After a failure, no catalog is linked. If it was linked before, only an allocation can fail. */
+static int lazypageLinkSelectedCatalog(sqlite3 *db) {
+  Schema *schema = db->aDb[0].pSchema;
+  LazypageCatalog *previous = schema->pLazypageLinked, *catalog = schema->pLazypageSelected;
+  int index, has_same_tables, code = SQLITE_OK;
+  if (catalog == 0 || catalog == previous) return SQLITE_OK;
+  has_same_tables =
       previous && previous->table_count == catalog->table_count &&
       memcmp(previous->tables, catalog->tables, catalog->table_count * sizeof(void *)) == 0;
-  if (!schema->lazypageIsShared) return SQLITE_ERROR;
-  assert(db->nVdbeActive == 0);
   for (index = 0; index < catalog->table_count; index++) catalog->tables[index]->is_retained = 1;
-  lazypageDeactivateCatalog(schema);
-  schema->pLazypageCatalog = catalog;
+  lazypageDetachCatalog(schema);
+  schema->pLazypageLinked = catalog;
   catalog->schema = schema;
   lazypageSwapActions(catalog);
   for (index = 0; index < catalog->table_count; index++) {
@@ -340,6 +363,7 @@ int lazypage_sqlite3_activate_catalog(sqlite3 *db, LazypageCatalog *catalog) {
 void lazypage_sqlite3_free_catalog(LazypageCatalog *catalog) {
   sqlite3 db = {0};
   int index;
+  if (catalog->selecting_schema) lazypageSelectCatalog(catalog->selecting_schema, 0);
   if (catalog->schema) lazypageUnlinkCatalog(catalog->schema);
   for (index = 0; index < catalog->action_count; index++) {
     fkTriggerDelete(&db, catalog->actions[index]);
@@ -348,7 +372,7 @@ void lazypage_sqlite3_free_catalog(LazypageCatalog *catalog) {
 }
 
 /*
-** Creates and activates the catalog of the current database, which has `tables`, and loads its
+** Creates, selects and links the catalog of the current database, which has `tables`, and loads its
 ** statistics. The caller frees a `*result` that is not null, also after a failure.
 */
 int lazypage_sqlite3_create_catalog(sqlite3 *db, LazypageTable *const *tables, int table_count,
@@ -377,7 +401,8 @@ int lazypage_sqlite3_create_catalog(sqlite3 *db, LazypageTable *const *tables, i
            tables[index]->state_length * sizeof(LogEst));
     catalog->state_length += tables[index]->state_length;
   }
-  code = lazypage_sqlite3_activate_catalog(db, catalog);
+  code = lazypage_sqlite3_select_catalog(db, catalog);
+  if (code == SQLITE_OK) code = lazypageLinkSelectedCatalog(db);
   if (code != SQLITE_OK) return code;
   db->init.busy = 1;
   code = sqlite3AnalysisLoad(db, 0);
@@ -393,8 +418,37 @@ const void *lazypage_sqlite3_get_catalog_state(const LazypageCatalog *catalog, i
   return catalog->state;
 }
 
-/* Returns the root page of sqlite_stat1 in the loaded schema, or 0. */
+/* Returns the root page of sqlite_stat1 in the loaded or linked schema, or 0. */
 unsigned int lazypage_sqlite3_find_statistics_root(sqlite3 *db) {
   Table *table = sqlite3FindTable(db, "sqlite_stat1", "main");
   return table && IsOrdinaryTable(table) ? table->tnum : 0;
+}
+
+static int lazypageHasRoot(const Table *table, Pgno root_page) {
+  const Index *index = table->pIndex;
+  if (!IsOrdinaryTable(table)) return 0;
+  while (index && index->tnum != root_page) index = index->pNext;
+  return index || table->tnum == root_page;
+}
+
+static Table *lazypageSearchTables(Schema *schema, Pgno root_page) {
+  const LazypageCatalog *catalog = schema->pLazypageSelected;
+  HashElem *element = catalog ? 0 : sqliteHashFirst(&schema->tblHash);
+  int index;
+  for (; element; element = sqliteHashNext(element)) {
+    if (lazypageHasRoot(sqliteHashData(element), root_page)) return sqliteHashData(element);
+  }
+  for (index = 0; catalog && index < catalog->table_count; index++) {
+    if (lazypageHasRoot(catalog->tables[index]->table, root_page)) return catalog->tables[index]->table;
+  }
+  return root_page == SCHEMA_ROOT ? lazypageGetSchemaTable(schema) : 0;
+}
+
+static Table *lazypageFindTableByRoot(sqlite3 *db, Pgno root_page) {
+  Schema *schema = db->aDb[0].pSchema;
+  Table **cached = &schema->apLazypageTablesByRoot[root_page % LAZYPAGE_CACHED_ROOT_COUNT];
+  if (*cached == 0 || !lazypageHasRoot(*cached, root_page)) {
+    *cached = lazypageSearchTables(schema, root_page);
+  }
+  return *cached;
 }

@@ -25,7 +25,7 @@ unsafe extern "C" {
         table_count: c_int,
         result: &mut Option<NonNull<c_void>>,
     ) -> c_int;
-    fn lazypage_sqlite3_activate_catalog(db: *mut ffi::sqlite3, catalog: NonNull<c_void>) -> c_int;
+    fn lazypage_sqlite3_select_catalog(db: *mut ffi::sqlite3, catalog: NonNull<c_void>) -> c_int;
     fn lazypage_sqlite3_free_catalog(catalog: NonNull<c_void>);
     fn lazypage_sqlite3_get_catalog_state(
         catalog: NonNull<c_void>,
@@ -176,17 +176,18 @@ impl Handle {
         catalog.ok_or_else(|| error!(Internal, "SQLite has created no catalog"))
     }
 
-    /// Makes `catalog` the connection's schema. After an error, it has no table.
+    /// Makes `catalog` the connection's schema. It takes constant time.
     ///
     /// # Safety
     /// This connection has created `catalog`, and runs no statement. A statement points into the
     /// catalog that was active at its compilation, so it may run only while that one is active.
     pub unsafe fn activate_catalog(&self, catalog: &Catalog) -> Result<()> {
         // SAFETY: guaranteed by the caller.
-        Ok(self.check_code(unsafe { lazypage_sqlite3_activate_catalog(self.raw, catalog.raw) })?)
+        Ok(self.check_code(unsafe { lazypage_sqlite3_select_catalog(self.raw, catalog.raw) })?)
     }
 
-    /// Returns the root page of `sqlite_stat1` in the loaded schema.
+    /// Returns the root page of `sqlite_stat1` in the connection's own schema, or in the catalog that
+    /// [`Self::create_catalog`] has just returned.
     pub fn find_statistics_root(&self) -> Option<u32> {
         // SAFETY: the connection is open.
         Some(unsafe { lazypage_sqlite3_find_statistics_root(self.raw) }).filter(|root| *root != 0)

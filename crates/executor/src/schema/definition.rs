@@ -38,6 +38,8 @@ pub struct ForeignKeyColumn {
 #[derive(Debug)]
 pub struct TableDefinition {
     pub lowercase_name: String,
+    /// The result of [`hash_lowercase_name`].
+    pub name_hash: u32,
     /// Lacks the fields that describe foreign keys, which depend on other tables.
     pub table: Table,
     pub foreign_keys: Vec<ForeignKeyColumn>,
@@ -53,6 +55,7 @@ impl TableDefinition {
         let has_keyword = |keyword| tokenize(&entry.sql).any(|token| token.is_keyword(keyword));
         let mut definition = Self {
             lowercase_name: name.to_ascii_lowercase(),
+            name_hash: hash_lowercase_name(name),
             table: load_table(handle, name, entry)?,
             foreign_keys: Vec::new(),
             foreign_key_indexes: BTreeMap::new(),
@@ -80,6 +83,12 @@ impl TableDefinition {
         }
         Ok(definition)
     }
+}
+
+/// FNV-1a.
+pub fn hash_lowercase_name(name: &str) -> u32 {
+    let bytes = name.bytes().map(|byte| u32::from(byte.to_ascii_lowercase()));
+    bytes.fold(0x811C_9DC5, |hash, byte| (hash ^ byte).wrapping_mul(0x0100_0193))
 }
 
 /// Returns whether the definition `sql` uses the operator or the function LIKE.

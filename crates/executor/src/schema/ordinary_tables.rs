@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use lazypage_sqlite_format::quote_identifier;
 
-use super::definition::TableDefinition;
+use super::definition::{TableDefinition, hash_lowercase_name};
 use super::table::{Reference, RowidColumn, Table};
 
 /// The names of a table and of its column, in lowercase.
@@ -15,7 +15,9 @@ type ColumnPath = [String; 2];
 
 #[derive(Debug, Default)]
 pub struct OrdinaryTables {
-    /// Sorted by lowercase name.
+    /// The result of [`hash_lowercase_name`] for each of `tables`. A search reads only this list.
+    name_hashes: Vec<u32>,
+    /// Sorted by that hash.
     tables: Vec<(Rc<TableDefinition>, OnceCell<Rc<Table>>)>,
     /// The root page and the index in `tables` of each table that has rowids, ascending.
     root_pages: Vec<(u32, usize)>,
@@ -23,21 +25,22 @@ pub struct OrdinaryTables {
 
 impl OrdinaryTables {
     pub fn new(mut definitions: Vec<Rc<TableDefinition>>) -> Self {
-        definitions.sort_unstable_by(|left, right| left.lowercase_name.cmp(&right.lowercase_name));
+        definitions.sort_unstable_by_key(|definition| definition.name_hash);
+        let name_hashes = definitions.iter().map(|definition| definition.name_hash).collect();
         let rowid_tables = definitions.iter().enumerate().filter(|entry| entry.1.table.has_rowid);
         let mut root_pages =
             Vec::from_iter(rowid_tables.map(|(index, entry)| (entry.table.root_page, index)));
         root_pages.sort_unstable();
         let tables = definitions.into_iter().map(|definition| (definition, OnceCell::new()));
-        Self { tables: tables.collect(), root_pages }
+        Self { name_hashes, tables: tables.collect(), root_pages }
     }
 
     /// Ignores the case of `name`.
     fn find_index(&self, name: &str) -> Option<usize> {
-        let lowercase_bytes = name.bytes().map(|byte| byte.to_ascii_lowercase());
-        (self.tables)
-            .binary_search_by(|entry| entry.0.lowercase_name.bytes().cmp(lowercase_bytes.clone()))
-            .ok()
+        let hash = hash_lowercase_name(name);
+        (self.name_hashes.partition_point(|other| *other < hash)..self.tables.len())
+            .take_while(|index| self.name_hashes[*index] == hash)
+            .find(|index| self.tables[*index].0.table.name.eq_ignore_ascii_case(name))
     }
 
     /// Ignores the case of `name`.
