@@ -14,14 +14,18 @@ use std::rc::Rc;
 use lazypage_core::{Result, VolumeId};
 use lazypage_patched_sqlite::allocator::replace_allowance;
 use lazypage_patched_sqlite::shared_schema::Catalog;
+use lazypage_vfs::TreeDigest;
 
 use self::tables::{SharedTable, TableCache, create_schema, read_table_rows};
 use crate::session::{SchemaCaches, Session};
 
-/// Beyond this many volumes, the cache forgets which catalog each one has.
-const MAX_VOLUME_COUNT: usize = 1 << 14;
+/// Beyond this size of its [`VolumeEntry`]s, the cache forgets them all. One has about 500 bytes.
+const MAX_VOLUME_BYTES: usize = 8 << 20;
 /// SQLite may allocate at least this much for a catalog, which is not charged to the transaction.
 const MIN_LOADING_BYTES: i64 = 12 << 20;
+
+/// The root page of `sqlite_stat1`, and the digest of its pages.
+pub type Statistics = (u32, TreeDigest);
 
 /// A cryptographic hash of a catalog's tables and statistics.
 type CatalogKey = [u8; 32];
@@ -36,23 +40,28 @@ struct CachedCatalog {
 }
 
 /// The snapshot that the connection is about to read.
-#[derive(Clone, Copy)]
 pub struct SchemaSource {
     pub volume_id: VolumeId,
     /// Of the pages of `sqlite_schema`.
-    pub schema_digest: u64,
+    pub schema_digest: TreeDigest,
     pub page_count: u32,
 }
 
 /// The catalog of the snapshot that a volume had last.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct VolumeEntry {
-    schema_digest: u64,
-    /// The root page of `sqlite_stat1`, and the digest of its pages.
-    statistics: Option<(u32, u64)>,
+    schema_digest: TreeDigest,
+    statistics: Option<Statistics>,
     highest_root_page: u32,
     /// `None` if the schema cannot be shared.
     key: Option<CatalogKey>,
+}
+
+impl VolumeEntry {
+    fn count_bytes(&self) -> usize {
+        let statistics_bytes = self.statistics.as_ref().map_or(0, |(_, tree)| tree.count_bytes());
+        size_of::<Self>() + self.schema_digest.count_bytes() + statistics_bytes
+    }
 }
 
 struct LoadedCatalog {
@@ -67,12 +76,18 @@ pub struct CatalogCache {
     keys_by_run: BTreeSet<(u64, CatalogKey)>,
     active_key: Option<CatalogKey>,
     volumes: HashMap<VolumeId, VolumeEntry>,
+    volume_bytes: usize,
     tables: TableCache,
 }
 
 impl CatalogCache {
     pub fn count_catalogs(&self) -> usize {
         self.catalogs.len()
+    }
+
+    /// Returns the digest that the schema of `volume_id` had last.
+    pub fn get_schema_hint(&self, volume_id: VolumeId) -> TreeDigest {
+        self.volumes.get(&volume_id).map(|entry| entry.schema_digest.clone()).unwrap_or_default()
     }
 
     /// Returns the last run of the least recently used catalog.
@@ -107,24 +122,27 @@ impl CatalogCache {
         session: &mut Session,
         source: SchemaSource,
         run_id: u64,
-        mut compute_tree_digest: impl FnMut(u32) -> Result<u64>,
+        mut compute_tree_digest: impl FnMut(u32, Option<&TreeDigest>) -> Result<TreeDigest>,
     ) -> Result<bool> {
-        let mut known = self.volumes.get(&source.volume_id).copied().filter(|entry| {
-            entry.schema_digest == source.schema_digest
+        let mut known = self.volumes.get(&source.volume_id).cloned().filter(|entry| {
+            entry.schema_digest.digest == source.schema_digest.digest
                 && entry.key.is_none_or(|key| self.catalogs.contains_key(&key))
         });
-        if let Some((root_page, digest)) = known.and_then(|entry| entry.statistics)
-            && compute_tree_digest(root_page)? != digest
+        if let Some((root_page, previous)) =
+            known.as_mut().and_then(|entry| entry.statistics.as_mut())
         {
-            known = None;
+            let tree = compute_tree_digest(*root_page, Some(previous))?;
+            if std::mem::replace(previous, tree).digest != previous.digest {
+                known = None;
+            }
         }
         let entry = match known {
-            Some(entry) => entry,
-            None => self.add_volume(session, source, compute_tree_digest)?,
+            Some(entry) => VolumeEntry { schema_digest: source.schema_digest, ..entry },
+            None => self.load_volume(session, source.schema_digest, compute_tree_digest)?,
         };
-        let Some(key) = entry.key.filter(|_| entry.highest_root_page <= source.page_count) else {
-            return Ok(false);
-        };
+        let key = entry.key.filter(|_| entry.highest_root_page <= source.page_count);
+        self.store_volume(source.volume_id, entry);
+        let Some(key) = key else { return Ok(false) };
         if self.active_key != Some(key) {
             self.deactivate_catalog(session);
             let cached = self.catalogs.get_mut(&key).expect("the entry's catalog is cached");
@@ -144,27 +162,32 @@ impl CatalogCache {
         }
     }
 
-    fn add_volume(
+    fn store_volume(&mut self, volume_id: VolumeId, entry: VolumeEntry) {
+        if self.volume_bytes > MAX_VOLUME_BYTES {
+            (self.volumes, self.volume_bytes) = Default::default();
+        }
+        self.volume_bytes += entry.count_bytes();
+        self.volume_bytes -=
+            self.volumes.insert(volume_id, entry).map_or(0, |old| old.count_bytes());
+    }
+
+    fn load_volume(
         &mut self,
         session: &mut Session,
-        source: SchemaSource,
-        mut compute_tree_digest: impl FnMut(u32) -> Result<u64>,
+        schema_digest: TreeDigest,
+        mut compute_tree_digest: impl FnMut(u32, Option<&TreeDigest>) -> Result<TreeDigest>,
     ) -> Result<VolumeEntry> {
         self.deactivate_catalog(session);
         let allowance = replace_allowance(0);
         replace_allowance(allowance.max(MIN_LOADING_BYTES));
         let result = self.load_catalog(session);
         replace_allowance(allowance);
-        let mut entry = VolumeEntry {
-            schema_digest: source.schema_digest,
-            statistics: None,
-            highest_root_page: 0,
-            key: None,
-        };
+        let mut entry =
+            VolumeEntry { schema_digest, statistics: None, highest_root_page: 0, key: None };
         match result {
             Ok(Some(LoadedCatalog { key, highest_root_page, statistics_root })) => {
                 if let Some(root_page) = statistics_root {
-                    entry.statistics = Some((root_page, compute_tree_digest(root_page)?));
+                    entry.statistics = Some((root_page, compute_tree_digest(root_page, None)?));
                 }
                 (entry.key, entry.highest_root_page) = (Some(key), highest_root_page);
             }
@@ -172,10 +195,6 @@ impl CatalogCache {
             // The volume's own connection reports the error of a malformed schema.
             Ok(None) | Err(_) => {}
         }
-        if self.volumes.len() >= MAX_VOLUME_COUNT {
-            self.volumes.clear();
-        }
-        self.volumes.insert(source.volume_id, entry);
         Ok(entry)
     }
 

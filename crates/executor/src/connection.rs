@@ -19,7 +19,8 @@ use lazypage_vfs::{
 
 use self::overlay::LayeredSource;
 pub(crate) use self::schema_loading::SharedFormat;
-use self::schema_loading::{SharedSchema, Statistics};
+use self::schema_loading::SharedSchema;
+use crate::catalogs::Statistics;
 use crate::record::shown_inserts::KeptRowids;
 use crate::session::Session;
 use crate::tracker::ChangeTracker;

@@ -1,7 +1,7 @@
 //! Runs sandboxed scripts without opening SQLite, parsing a schema or compiling a statement for each.
 //!
 //! A script on rows runs on a *shared* connection, which serves all volumes of its [`SharedFormat`]
-//! and keeps a catalog for each distinct schema. DDL, pragmas and volumes with virtual tables can
+//! and keeps a catalog for each distinct schema. DDL, most pragmas and volumes with virtual tables can
 //! leave other state in SQLite, so they get a *dedicated* connection, which never changes its volume.
 //!
 //! Invariant: a [`PooledConnection`] computes what a new connection would, and reads each page that
@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use lazypage_core::script::Script;
 use lazypage_core::{PageIndex, PageSize, Result, VolumeId};
 use lazypage_patched_sqlite::allocator::count_refusals;
-use lazypage_vfs::{ContentVersion, PageSource, SchemaKey, SourceSnapshot};
+use lazypage_vfs::{ContentVersion, PageSource, PageStamp, SchemaKey, SourceSnapshot};
 
 use crate::connection::SharedFormat;
 use crate::{Connection, ConnectionOptions, Execution, RunOptions, Sandbox};
@@ -44,6 +44,10 @@ impl<S: PageSource> PageSource for AttachedSource<S> {
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         self.get_source_mut().read_page(index, page)
+    }
+
+    fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
+        self.get_source_mut().find_page_stamp(index)
     }
 
     fn end_read(&mut self) {

@@ -14,7 +14,8 @@
 ** lookup by name *links* it, which takes time in proportion to the number of tables.
 **
 ** Invariant: while a catalog is linked, the Schema equals the one that SQLite would load from its
-** database, apart from the order of the hash tables' elements. Only DDL and pragmas observe that order.
+** database, apart from the order of the hash tables' elements. The authorizer refuses the statements
+** that observe that order.
 */
 
 typedef struct LazypageTable {

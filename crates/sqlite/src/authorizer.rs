@@ -23,6 +23,16 @@ const INSPECTION_PRAGMAS: &[&str] = &[
     "table_list",
     "table_xinfo",
 ];
+/// Those of them that, with an argument, describe only that table or index.
+const SINGLE_TABLE_PRAGMAS: &[&str] = &[
+    "foreign_key_check",
+    "foreign_key_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "table_info",
+    "table_xinfo",
+];
 /// Pragmas that the sandbox allows without an argument. FTS and R*Tree use the first two.
 const READABLE_PRAGMAS: &[&str] = &[
     "data_version",
@@ -198,14 +208,17 @@ pub fn check_table_permission(
 }
 
 /// Returns whether `action` leaves the schema, the statistics and the connection as they are.
-fn accesses_only_rows(&Action { code, first: table, database, .. }: &Action<'_>) -> bool {
+fn accesses_only_rows(&Action { code, first: name, second, database, .. }: &Action<'_>) -> bool {
     match code {
+        SQLITE_PRAGMA if database == "temp" => false,
+        SQLITE_PRAGMA if second.is_some() => is_listed(name, SINGLE_TABLE_PRAGMAS),
+        SQLITE_PRAGMA => is_listed(name, HEADER_PRAGMAS),
         SQLITE_SELECT | SQLITE_FUNCTION | SQLITE_RECURSIVE => true,
         SQLITE_TRANSACTION | SQLITE_SAVEPOINT => true,
         SQLITE_READ => database != "temp",
         SQLITE_INSERT | SQLITE_UPDATE | SQLITE_DELETE => {
             database == "main"
-                && table.get(..7).is_none_or(|prefix| !prefix.eq_ignore_ascii_case("sqlite_"))
+                && name.get(..7).is_none_or(|prefix| !prefix.eq_ignore_ascii_case("sqlite_"))
         }
         _ => false,
     }

@@ -36,5 +36,5 @@ pub use partial::{Omission, PartialState, RowKey};
 pub use registration::{
     DatabaseHandle, OpenRequest, Opener, register_application_vfs, register_vfs,
 };
-pub use schema_digest::SchemaKey;
-pub use source::{AccessKind, ContentVersion, PageSource, SourceSnapshot};
+pub use schema_digest::{SchemaKey, TreeDigest};
+pub use source::{AccessKind, ContentVersion, PageSource, PageStamp, SourceSnapshot};

@@ -7,12 +7,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use lazypage_core::{Error, PageIndex, PageSize, Result, bail};
 
-use crate::{ContentVersion, DirtyPages, PageSource, SourceSnapshot};
+use crate::{ContentVersion, DirtyPages, PageSource, PageStamp, SourceSnapshot};
 
 /// The content of a [`MemorySource`] at one version.
 #[derive(Clone, Debug, Default)]
 struct Content {
-    pages: Vec<Option<Bytes>>,
+    /// Each with the version that has written it.
+    pages: Vec<Option<(Bytes, ContentVersion)>>,
     version: ContentVersion,
 }
 
@@ -48,15 +49,20 @@ impl MemorySource {
     /// Replaces the content with that of a database file.
     pub fn replace_file(&self, file: &[u8]) {
         let pages = file.chunks_exact(self.page_size.as_usize());
-        let pages = pages.map(|page| Some(Bytes::copy_from_slice(page))).collect();
-        *lock(&self.head) = Arc::new(Content { pages, version: create_version() });
+        let version = create_version();
+        let pages = pages.map(|page| Some((Bytes::copy_from_slice(page), version))).collect();
+        *lock(&self.head) = Arc::new(Content { pages, version });
     }
 
     /// Returns the latest content as a database file.
     pub fn export_file(&self) -> Vec<u8> {
         let zeros = vec![0; self.page_size.as_usize()];
         let head = lock(&self.head);
-        head.pages.iter().map(|page| page.as_deref().unwrap_or(&zeros)).collect::<Vec<_>>().concat()
+        head.pages
+            .iter()
+            .map(|page| page.as_ref().map_or(&zeros[..], |page| &page.0))
+            .collect::<Vec<_>>()
+            .concat()
     }
 
     /// Returns the latest page count and version.
@@ -74,12 +80,12 @@ impl MemorySource {
     pub fn apply_pages(&self, pages: &DirtyPages) -> Result<ContentVersion> {
         let mut head = lock(&self.head);
         let content = Arc::make_mut(&mut head);
+        content.version = create_version();
         content.pages.resize(pages.get_page_count() as usize, None);
         for entry in pages.iter() {
             let (index, page) = entry?;
-            content.pages[index as usize] = Some(page);
+            content.pages[index as usize] = Some((page, content.version));
         }
-        content.version = create_version();
         Ok(content.version)
     }
 }
@@ -104,11 +110,17 @@ impl PageSource for MemorySource {
             return Err(error);
         }
         match self.snapshot.as_ref().and_then(|content| content.pages.get(index as usize)) {
-            Some(Some(bytes)) => page.copy_from_slice(bytes),
+            Some(Some((bytes, _))) => page.copy_from_slice(bytes),
             Some(None) => page.fill(0),
             None => bail!(PageOutOfRange, "page {index} is not in the current snapshot"),
         }
         Ok(())
+    }
+
+    fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
+        let (_, version) = self.snapshot.as_ref()?.pages.get(index as usize)?.as_ref()?;
+        let stamp = [*version as u32, (version >> 32) as u32, index];
+        (!lock(&self.read_errors).contains_key(&index)).then_some(stamp)
     }
 
     fn end_read(&mut self) {

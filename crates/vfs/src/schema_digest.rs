@@ -3,14 +3,15 @@
 //! Malformed pages end the traversal without an error: SQLite reports them itself.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use lazypage_core::{PageIndex, PageSet, Result};
 use lazypage_sqlite_format::btree::BtreePage;
 use lazypage_sqlite_format::header::{HEADER_BYTES, read_u32, read_usable_size};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::PageSource;
 use crate::math_indexes::{list_math_roots, read_schema_rows};
+use crate::{PageSource, PageStamp};
 
 /// The header's page size, reserved bytes, schema cookie and format, and text encoding.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 4] = [16..18, 20..21, 40..48, 56..60];
@@ -49,20 +50,120 @@ impl SchemaKey {
     }
 }
 
+/// The digest of a b-tree's pages, with what confirms it for another snapshot of the same volume.
+#[derive(Clone, Default)]
+pub struct TreeDigest {
+    pub digest: u64,
+    /// Covers what leads to the pages: the root's number, or page 0 if that is the root.
+    seed: u64,
+    /// Absent unless the source has had a stamp for each page.
+    stamps: Option<Arc<[(PageIndex, PageStamp)]>>,
+}
+
+impl TreeDigest {
+    /// `first_page` is page 0, and `root_page` is not 1.
+    pub(crate) fn compute(
+        source: &mut (impl PageSource + ?Sized),
+        first_page: &[u8],
+        root_page: u32,
+        page_count: u32,
+        previous: Option<&Self>,
+    ) -> Result<Self> {
+        let seed = u64::from(root_page) << 32 | read_usable_size(first_page) as u64;
+        if let Some(previous) = previous.filter(|tree| tree.is_current(source, seed, page_count)) {
+            return Ok(previous.clone());
+        }
+        let mut indexes = Vec::new();
+        let digest =
+            compute_tree_digest(first_page, root_page, page_count, seed, |index, page| {
+                indexes.push(index);
+                source.read_page(index, page)
+            })?;
+        Ok(Self::new(source, digest, seed, indexes))
+    }
+
+    fn new(
+        source: &mut (impl PageSource + ?Sized),
+        digest: u64,
+        seed: u64,
+        indexes: impl IntoIterator<Item = PageIndex>,
+    ) -> Self {
+        let stamps = indexes.into_iter().map(|index| Some((index, source.find_page_stamp(index)?)));
+        Self { digest, seed, stamps: stamps.collect() }
+    }
+
+    fn is_current(
+        &self,
+        source: &mut (impl PageSource + ?Sized),
+        seed: u64,
+        page_count: u32,
+    ) -> bool {
+        let is_unchanged = |&(index, stamp): &(PageIndex, PageStamp)| {
+            index < page_count && source.find_page_stamp(index) == Some(stamp)
+        };
+        self.seed == seed
+            && self.stamps.as_ref().is_some_and(|stamps| stamps.iter().all(is_unchanged))
+    }
+
+    /// Returns the size of its allocation.
+    pub fn count_bytes(&self) -> usize {
+        self.stamps.as_deref().map_or(0, size_of_val)
+    }
+}
+
 /// A copy of the pages of `sqlite_schema`, except page 0. A commit needs them even if the source has
 /// evicted them.
 #[derive(Default)]
 pub struct SchemaPages {
-    /// The result of [`compute_schema_digest`].
-    pub digest: u64,
+    /// Its digest is the result of [`compute_schema_digest`].
+    pub tree: TreeDigest,
     /// The index of each page, ascending, with its offset in `bytes`.
     offsets: Vec<(PageIndex, usize)>,
+    /// Empty if stamps have confirmed the pages, until [`Self::copy_deferred_pages`].
     bytes: Vec<u8>,
     /// The result of `list_math_roots`, once it is known.
     math_roots: Option<PageSet>,
 }
 
 impl SchemaPages {
+    /// Switches to the snapshot of `source`. Reads no page if `previous` is still its digest.
+    pub fn load(
+        &mut self,
+        source: &mut (impl PageSource + ?Sized),
+        first_page: &[u8],
+        page_count: u32,
+        previous: TreeDigest,
+    ) -> Result<()> {
+        let seed = hash_first_page(first_page);
+        if !previous.is_current(source, seed, page_count) {
+            self.copy_pages(first_page, page_count, |index, page| source.read_page(index, page))?;
+            let indexes = self.offsets.iter().map(|entry| entry.0);
+            self.tree = TreeDigest::new(source, self.tree.digest, seed, indexes);
+            return Ok(());
+        }
+        let stamps = previous.stamps.iter().flat_map(|stamps| stamps.iter());
+        self.offsets.clear();
+        self.offsets.extend(stamps.map(|entry| entry.0).zip((0..).step_by(first_page.len())));
+        self.bytes.clear();
+        self.math_roots.take_if(|_| self.tree.digest != previous.digest);
+        self.tree = previous;
+        Ok(())
+    }
+
+    /// Precedes each use of the pages' content. `source` has the snapshot of [`Self::load`], or a later
+    /// one with the same schema pages.
+    pub fn copy_deferred_pages(&mut self, source: &mut (impl PageSource + ?Sized)) -> Result<()> {
+        if self.bytes.is_empty() {
+            let page_size = source.get_page_size().as_usize();
+            let mut bytes = vec![0; self.offsets.len() * page_size];
+            for &(index, offset) in &self.offsets {
+                source.read_page(index, &mut bytes[offset..][..page_size])?;
+            }
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+
     /// Replaces the copy, and reads each page once. After an error, the copy is incomplete.
     pub fn copy_pages(
         &mut self,
@@ -79,9 +180,8 @@ impl SchemaPages {
             Ok(())
         })?;
         self.offsets.sort_unstable();
-        if std::mem::replace(&mut self.digest, digest) != digest {
-            self.math_roots = None;
-        }
+        self.math_roots.take_if(|_| self.tree.digest != digest);
+        self.tree = TreeDigest { digest, ..TreeDigest::default() };
         Ok(())
     }
 
@@ -126,12 +226,15 @@ pub fn compute_schema_digest(
     page_count: u32,
     read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
 ) -> Result<u64> {
-    let seed = xxh3_64_with_seed(&first_page[HEADER_BYTES..], 0);
-    compute_tree_digest(first_page, 1, page_count, seed, read_page)
+    compute_tree_digest(first_page, 1, page_count, hash_first_page(first_page), read_page)
+}
+
+fn hash_first_page(first_page: &[u8]) -> u64 {
+    xxh3_64_with_seed(&first_page[HEADER_BYTES..], read_usable_size(first_page) as u64)
 }
 
 /// Returns the digest of the b-tree `root_page`, without `first_page`.
-pub fn compute_tree_digest(
+fn compute_tree_digest(
     first_page: &[u8],
     root_page: u32,
     page_count: u32,

@@ -6,7 +6,9 @@
 use lazypage_core::limits::check_limit;
 use lazypage_core::{PageIndex, PageSet, PageSize, Result, bail, error};
 use lazypage_patched_sqlite::budget::PageReadTimer;
-use lazypage_vfs::{ContentVersion, DirtyPages, PageSource, SourceSnapshot, with_environment};
+use lazypage_vfs::{
+    ContentVersion, DirtyPages, PageSource, PageStamp, SourceSnapshot, with_environment,
+};
 
 struct Layer {
     pages: DirtyPages,
@@ -132,6 +134,11 @@ impl<S: PageSource> PageSource for LayeredSource<S> {
             Some(timer) => timer.measure_read(|| self.source.read_page(index, page)),
             None => self.source.read_page(index, page),
         }
+    }
+
+    fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
+        let is_direct = self.pending.is_none() && self.kept.is_none() && self.trace.is_none();
+        is_direct.then(|| self.source.find_page_stamp(index))?
     }
 
     fn begin_write(&mut self) -> Result<()> {

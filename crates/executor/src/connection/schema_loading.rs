@@ -4,14 +4,11 @@ use lazypage_core::script::{Setting, Settings};
 use lazypage_core::{Result, VolumeId};
 use lazypage_patched_sqlite::authorizer::SchemaSharing;
 use lazypage_sqlite_format::header;
-use lazypage_vfs::{PageSource, SourceSnapshot};
+use lazypage_vfs::{PageSource, SourceSnapshot, TreeDigest};
 
 use super::Connection;
 use crate::catalogs::{CatalogCache, SchemaSource};
 use crate::is_terminal_error;
-
-/// The root page of `sqlite_stat1`, and the digest of its pages.
-pub type Statistics = (u32, u64);
 
 /// What all scripts and volumes of one shared connection have in common.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,14 +106,18 @@ impl<S: PageSource + 'static> Connection<S> {
     fn load_own_schema(&mut self, snapshot: SourceSnapshot, is_new_version: bool) -> Result<u32> {
         let mut cookie = self.get_database().load_schema_cookie(snapshot)?;
         // A write to `sqlite_stat1` changes no cookie. A node must plan like a new connection.
-        if let Some((root_page, digest)) = self.statistics
+        if let Some((root_page, previous)) = self.statistics.clone()
             && is_new_version
             && self.session.has_schema(cookie)
-            && self.get_database().compute_tree_digest(snapshot, root_page)? != digest
         {
-            self.session.handle_changed_statistics();
-            self.invalidate_caches();
-            cookie = self.get_database().load_schema_cookie(snapshot)?;
+            let tree =
+                self.get_database().compute_tree_digest(snapshot, root_page, Some(&previous))?;
+            if tree.digest != previous.digest {
+                self.session.handle_changed_statistics();
+                self.invalidate_caches();
+                cookie = self.get_database().load_schema_cookie(snapshot)?;
+            }
+            self.statistics = Some((root_page, tree));
         }
         if self.session.has_schema(cookie) {
             return Ok(cookie);
@@ -131,8 +132,8 @@ impl<S: PageSource + 'static> Connection<S> {
         if let Some(root_page) =
             self.sandbox.and_then(|_| self.session.handle.find_statistics_root())
         {
-            let digest = self.get_database().compute_tree_digest(snapshot, root_page);
-            self.statistics = Some((root_page, digest.inspect_err(|_| self.invalidate_caches())?));
+            let tree = self.get_database().compute_tree_digest(snapshot, root_page, None);
+            self.statistics = Some((root_page, tree.inspect_err(|_| self.invalidate_caches())?));
         }
         Ok(cookie)
     }
@@ -144,9 +145,11 @@ impl<S: PageSource + 'static> Connection<S> {
         snapshot: SourceSnapshot,
         is_new_version: bool,
     ) -> Result<u32> {
+        self.get_database().schema_hint = Some(shared.catalogs.get_schema_hint(shared.volume_id));
         let cookie = self.get_database().load_schema_cookie(snapshot)?;
         let settings = self.session.get_settings();
         let (first_page, schema_digest) = self.get_database().get_loaded_schema();
+        let schema_digest = schema_digest.clone();
         let has_format = SharedFormat::new(first_page, settings) == Some(shared.format);
         let page_count = if has_format { header::read_page_count(first_page) } else { 0 };
         if has_format && !std::mem::replace(&mut shared.is_initialized, true) {
@@ -162,9 +165,9 @@ impl<S: PageSource + 'static> Connection<S> {
             page_count: page_count.min(snapshot.page_count),
         };
         let database = self.database.0;
-        let compute_tree_digest = |root_page| {
+        let compute_tree_digest = |root_page, previous: Option<&TreeDigest>| {
             // SAFETY: see `open`. SQLite does not run during this call.
-            unsafe { &mut *database.as_ptr() }.compute_tree_digest(snapshot, root_page)
+            unsafe { &mut *database.as_ptr() }.compute_tree_digest(snapshot, root_page, previous)
         };
         let catalogs = &mut shared.catalogs;
         let is_selected = has_format

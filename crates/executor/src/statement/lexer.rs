@@ -68,9 +68,10 @@ impl Verb {
     }
 }
 
-/// Returns whether `sql` is a query, a write of rows, or transaction control.
+/// Returns whether `sql` is a query, a write of rows, transaction control or a pragma. The
+/// authorizer sees each of those, but not DDL that finds no object.
 pub fn is_row_statement(sql: &str) -> bool {
-    const KEYWORDS: [&str; 13] = [
+    const KEYWORDS: [&str; 14] = [
         "SELECT",
         "VALUES",
         "WITH",
@@ -84,6 +85,7 @@ pub fn is_row_statement(sql: &str) -> bool {
         "ROLLBACK",
         "SAVEPOINT",
         "RELEASE",
+        "PRAGMA",
     ];
     tokenize(sql).next().is_some_and(|first| KEYWORDS.iter().any(|word| first.is_keyword(word)))
 }

@@ -29,7 +29,7 @@ fn connection_is_shared_between_equal_schemas_and_keeps_no_data() {
     connection.begin_transaction(&insert, &RunOptions::default()).unwrap();
     drop(pooled);
     // The pragma selects that connection again.
-    let sql = "PRAGMA user_version; SELECT name, last_insert_rowid(), changes() FROM job";
+    let sql = "PRAGMA page_count; SELECT name, last_insert_rowid(), changes() FROM job";
     for (volume, expected) in [(&first, "'a'|0|0"), (&second, "'b'|0|0"), (&first, "'a'|0|0")] {
         assert_eq!(query_pooled(&pool, volume, sql).unwrap(), expected);
         assert_eq!(pool.count_idle_connections(), 2, "one connection and one catalog");

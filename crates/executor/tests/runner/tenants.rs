@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 use lazypage_core::script::{RowidAllocator, Script, Setting, Value};
 use lazypage_core::{ErrorKind, PageIndex, PageSet, PageSize, Result, VolumeId, error};
 use lazypage_executor::{
-    Connection, ConnectionOptions, ConnectionPool, Execution, MemorySource, PageSource, RunMode,
-    RunOptions, Sandbox, SourceSnapshot,
+    Connection, ConnectionOptions, ConnectionPool, Execution, MemorySource, PageSource, PageStamp,
+    RunMode, RunOptions, Sandbox, SourceSnapshot,
 };
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -57,6 +57,8 @@ const ROW_STATEMENTS: &[&str] = &[
     "SELECT group_concat(text), last_insert_rowid(), total_changes() FROM log",
     "SELECT value FROM json_each('[1, 2]') JOIN job ON job.id = value",
     "SELECT name, rootpage FROM sqlite_schema",
+    "PRAGMA {table_xinfo|foreign_key_list|foreign_key_check|index_list}({job|summary|tag})",
+    "SELECT * FROM sqlite_schema, pragma_index_xinfo(sqlite_schema.name), pragma_user_version",
     "UPDATE job SET rank = rank + {1|70} WHERE id = :id",
     "UPDATE site SET id = id + 100 WHERE id = :id",
     "UPDATE summary SET id = '5' WHERE id = :id",
@@ -156,6 +158,10 @@ impl PageSource for TracedSource {
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         self.1.lock().unwrap().insert(index);
         self.0.read_page(index, page)
+    }
+
+    fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
+        self.0.find_page_stamp(index).inspect(|_| _ = self.1.lock().unwrap().insert(index))
     }
 }
 

@@ -136,15 +136,34 @@ impl SharedFrames {
 
     /// Fills `page` with the page `index` of `snapshot`. After `false`, `page` is arbitrary.
     pub fn read_page(&self, snapshot: SharedSnapshot, index: PageIndex, page: &mut [u8]) -> bool {
+        self.find_and_copy(snapshot, index, page).is_some()
+    }
+
+    /// Returns the frame and the sequence of the page `index` of `snapshot`. No other content ever
+    /// has both.
+    pub fn identify_page(
+        &self,
+        snapshot: SharedSnapshot,
+        index: PageIndex,
+    ) -> Option<(FrameIndex, u64)> {
+        self.find_and_copy(snapshot, index, &mut [])
+    }
+
+    fn find_and_copy(
+        &self,
+        snapshot: SharedSnapshot,
+        index: PageIndex,
+        page: &mut [u8],
+    ) -> Option<(FrameIndex, u64)> {
         let (bucket, tag) = self.find_bucket(snapshot.table_id, index);
         let mut hints = bucket.iter().map(|hint| hint.load(Acquire));
         let mut frame = hints.find(|hint| hint >> 32 == tag).unwrap_or(0) as FrameIndex;
-        if self.try_read_frame(frame, snapshot, index, page) {
-            return true;
+        if let found @ Some(_) = self.try_read_frame(frame, snapshot, index, page) {
+            return found;
         }
         let hinted_frame = self.get_snapshot_hint(snapshot, index).load(Acquire);
-        if self.try_read_frame(hinted_frame, snapshot, index, page) {
-            return true;
+        if let found @ Some(_) = self.try_read_frame(hinted_frame, snapshot, index, page) {
+            return found;
         }
         for _ in 1..MAX_VERSION_COUNT {
             let header = self.get_header(frame);
@@ -153,11 +172,11 @@ impl SharedFrames {
                 break;
             }
             frame = header.older_frame.load(Relaxed);
-            if self.try_read_frame(frame, snapshot, index, page) {
-                return true;
+            if let found @ Some(_) = self.try_read_frame(frame, snapshot, index, page) {
+                return found;
             }
         }
-        false
+        None
     }
 
     fn try_read_frame(
@@ -166,7 +185,7 @@ impl SharedFrames {
         snapshot: SharedSnapshot,
         index: PageIndex,
         page: &mut [u8],
-    ) -> bool {
+    ) -> Option<(FrameIndex, u64)> {
         let header = self.get_header(frame);
         let sequence = header.sequence.load(Acquire);
         let is_match = snapshot.lsn < header.end_lsn.load(Acquire)
@@ -174,10 +193,10 @@ impl SharedFrames {
             && header.table_id.load(Relaxed) == snapshot.table_id
             && header.index.load(Relaxed) == index;
         if !is_match {
-            return false;
+            return None;
         }
         self.copy_page(frame, page);
         fence(Acquire);
-        header.sequence.load(Relaxed) == sequence
+        (header.sequence.load(Relaxed) == sequence).then_some((frame, sequence))
     }
 }

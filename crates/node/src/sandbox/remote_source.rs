@@ -9,7 +9,7 @@ use std::{
 };
 
 use lazypage_core::{CompressedPage, PageIndex, PageSet, PageSize, Result, bail, script::RowFates};
-use lazypage_executor::{PageSource, SourceSnapshot};
+use lazypage_executor::{PageSource, PageStamp, SourceSnapshot};
 use lazypage_layers::SharedFrames;
 use parking_lot::Mutex;
 
@@ -107,6 +107,15 @@ impl PageSource for RemoteSource {
 
     fn begin_read(&mut self) -> Result<SourceSnapshot> {
         Ok(self.snapshot)
+    }
+
+    fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
+        let ((frames, lookup), mut channel) = (self.shared_pages.as_ref()?, self.channel.lock());
+        let stamp = lookup.find_page_stamp(frames, index);
+        let stamp =
+            stamp.filter(|_| channel.read_indexes.len() + 1 < lookup.max_unreported_count)?;
+        channel.read_indexes.extend(self.read_pages.insert(index).then_some(index));
+        Some(stamp)
     }
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lazypage_core::PageIndex;
+use lazypage_executor::PageStamp;
 use lazypage_layers::{FrameIndex, PrivatePage, SharedFrames, SharedSnapshot};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,16 @@ pub struct SharedLookup {
 }
 
 impl SharedLookup {
+    /// In a worker: returns the stamp of an applied page that is in shared memory.
+    pub fn find_page_stamp(&self, frames: &SharedFrames, index: PageIndex) -> Option<PageStamp> {
+        let is_replaced = self.overlay.binary_search_by_key(&index, |(index, _)| *index).is_ok();
+        if is_replaced || index >= self.applied_page_count {
+            return None;
+        }
+        let (frame, sequence) = frames.identify_page(self.snapshot, index)?;
+        Some([frame, sequence as u32, (sequence >> 32) as u32])
+    }
+
     /// In a worker: fills `page`, or returns false if the node must be asked for it.
     pub fn read_page(&self, frames: &SharedFrames, index: PageIndex, page: &mut [u8]) -> bool {
         match self.overlay.binary_search_by_key(&index, |(index, _)| *index) {
