@@ -240,7 +240,7 @@ impl Replica {
     }
 
     fn get_status(&self, py: Python<'_>) -> PyResult<ReplicaStatus> {
-        self.run_call(py, |replica| Ok(replica.get_status().into()))
+        self.run_call(py, |replica| Ok(replica.into()))
     }
 
     #[pyo3(signature = (on_progress=None))]

@@ -177,10 +177,12 @@ pub struct ReplicaStatus {
     queued_write_count: usize,
     refused_write_count: usize,
     is_offline: bool,
+    round_trips: u64,
 }
 
-impl From<lazypage_client::ReplicaStatus> for ReplicaStatus {
-    fn from(status: lazypage_client::ReplicaStatus) -> Self {
+impl From<&lazypage_client::Replica> for ReplicaStatus {
+    fn from(replica: &lazypage_client::Replica) -> Self {
+        let status = replica.get_status();
         Self {
             lsn: status.snapshot.map(|snapshot| snapshot.id.lsn),
             page_count: status.snapshot.map_or(0, |snapshot| snapshot.page_count),
@@ -188,6 +190,7 @@ impl From<lazypage_client::ReplicaStatus> for ReplicaStatus {
             queued_write_count: status.queued_write_count,
             refused_write_count: status.refused_write_count,
             is_offline: status.is_offline,
+            round_trips: replica.get_statistics().round_trips,
         }
     }
 }

@@ -4,11 +4,13 @@
 //! process gets `ReplicaLocked`.
 
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lazypage_client::{Client, ClientConfig, Replica, SyncReport};
+use lazypage_client::{Client, ClientConfig, FileStore, Replica, ReplicaOptions, SyncReport};
 use lazypage_core::{Result, bail, error};
 use lazypage_vfs::OpenRequest;
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ pub struct SharedReplica {
     pub replica: Replica,
     volume: String,
     directory: PathBuf,
+    cache_bytes: u64,
     pub write_lock: Arc<WriteLock>,
     /// How often the snapshot has proved stale or expired.
     sync_request_count: AtomicU64,
@@ -102,11 +105,8 @@ impl Registration {
         else {
             bail!(InvalidArgument, "the URI of {volume:?} needs the parameter `replica=DIRECTORY`");
         };
-        let parse_version = |text: String| {
-            text.parse()
-                .map_err(|_| error!(InvalidArgument, "user_version {text:?} is not an integer"))
-        };
-        let user_version = request.get_parameter(c"user_version").map(parse_version).transpose()?;
+        let user_version = parse_integer_parameter(request, c"user_version")?;
+        let cache_bytes = parse_integer_parameter(request, c"cache_bytes")?;
         let is_offline =
             request.get_parameter(c"offline").map(|text| parse_boolean(&text)).transpose()?;
         let mut open_files = OPEN_FILES.lock();
@@ -123,20 +123,31 @@ impl Registration {
                 shared.volume
             ),
             None => {
-                let replica = connect_client(request)?
-                    .open_replica(&volume, std::path::absolute(&directory)?)?;
+                let mut options = ReplicaOptions::default();
+                options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
+                let (client, cache_bytes) = (connect_client(request)?, options.cache_bytes);
+                let store = Arc::new(FileStore::open(&directory)?);
+                let replica = client.open_replica_in(&volume, store, options)?;
                 let directory = std::fs::canonicalize(directory)?;
                 let (write_lock, sync_request_count, served_request_count) = Default::default();
                 Arc::new(SharedReplica {
                     replica,
                     volume,
                     directory,
+                    cache_bytes,
                     write_lock,
                     sync_request_count,
                     served_request_count,
                 })
             }
         };
+        if let Some(cache_bytes) = cache_bytes.filter(|&bytes| bytes != shared.cache_bytes) {
+            bail!(
+                InvalidArgument,
+                "cache_bytes is {cache_bytes}, but the replica is already open with cache_bytes={}",
+                shared.cache_bytes
+            );
+        }
         let name_address = request.get_name_address();
         let others = open_files.values().filter(|(other, _)| Arc::ptr_eq(other, &shared));
         shared.apply_offline_parameter(is_offline, &Vec::from_iter(others.map(|it| &*it.1)))?;
@@ -163,6 +174,13 @@ impl Drop for Registration {
 pub fn find_open_file(name_address: usize) -> Result<OpenFile> {
     (OPEN_FILES.lock().get(&name_address).cloned())
         .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
+}
+
+fn parse_integer_parameter<T: FromStr>(request: &OpenRequest<'_>, name: &CStr) -> Result<Option<T>> {
+    let Some(text) = request.get_parameter(name) else { return Ok(None) };
+    let name = name.to_string_lossy();
+    let value = text.parse();
+    value.map(Some).map_err(|_| error!(InvalidArgument, "{name} {text:?} is not an integer in its range"))
 }
 
 fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {

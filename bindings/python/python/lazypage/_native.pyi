@@ -297,6 +297,8 @@ class ReplicaStatus:
     queued_write_count: int
     refused_write_count: int
     is_offline: bool
+    round_trips: int
+    """The requests and handshakes of the replica's client so far."""
 
 @final
 class Connection:

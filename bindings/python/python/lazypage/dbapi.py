@@ -60,6 +60,7 @@ def connect(
     timeout: float = 30.0,
     refresh_token: Callable[[], str] | None = None,
     user_version: int | None = None,
+    cache_bytes: int | None = None,
     auto_sync: bool = False,
     isolation_level: str | None = "",
     detect_types: int = 0,
@@ -68,19 +69,20 @@ def connect(
     """Opens the replica of `volume` in `directory`, and syncs it unless `offline`.
 
     Connections of one process share the replica if `volume`, `config`, `offline` and `token` are
-    equal. `check_same_thread` has no effect: any thread may use a connection, one at a time.
+    equal. The first of them sets `cache_bytes`, the size of the page cache, and a later one cannot
+    change it. `check_same_thread` has no effect: any thread may use a connection, one at a time.
     """
 
     def open_replica() -> Replica:
         client = Client(config, token=token, timeout=timeout, refresh_token=refresh_token)
-        replica = client.open_replica(volume, directory)
+        replica = client.open_replica(volume, directory, cache_bytes=cache_bytes)
         replica.set_offline(offline)
         return replica
 
     config_path = config or os.environ.get("LAZYPAGE_CONFIG", "")
     token_text = token or os.environ.get("LAZYPAGE_TOKEN")
     key = (volume, os.path.realpath(directory), os.path.realpath(config_path), offline, token_text)
-    reference = ReplicaReference(key, open_replica)
+    reference = ReplicaReference(key, open_replica, cache_bytes)
     try:
         connection = Connection(
             reference.replica,

@@ -6,6 +6,7 @@ import weakref
 from collections.abc import Callable, Hashable
 
 from ._native import Replica
+from .errors import build_error
 
 _lock = threading.RLock()
 _shared_replicas: weakref.WeakValueDictionary[Hashable, "SharedReplica"] = (
@@ -16,20 +17,29 @@ _shared_replicas: weakref.WeakValueDictionary[Hashable, "SharedReplica"] = (
 class SharedReplica:
     """A replica that is closed with the last of its connections."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, cache_bytes: int | None) -> None:
         self.replica = replica
+        self.cache_bytes = cache_bytes
         self.users: weakref.WeakSet[ReplicaReference] = weakref.WeakSet()
 
 
 class ReplicaReference:
     """One connection's use of a replica. References with equal keys share the replica."""
 
-    def __init__(self, key: Hashable, open_replica: Callable[[], Replica]) -> None:
+    def __init__(
+        self, key: Hashable, open_replica: Callable[[], Replica], cache_bytes: int | None
+    ) -> None:
         key = (os.getpid(), key)
         with _lock:
             shared = _shared_replicas.get(key)
             if shared is None or shared.replica.is_closed:
-                shared = _shared_replicas[key] = SharedReplica(open_replica())
+                shared = _shared_replicas[key] = SharedReplica(open_replica(), cache_bytes)
+            if cache_bytes not in (None, shared.cache_bytes):
+                message = (
+                    f"cache_bytes is {cache_bytes}, but the replica is already open with "
+                    f"cache_bytes={shared.cache_bytes}"
+                )
+                raise build_error({"error": "InvalidArgument", "message": message})
             shared.users.add(self)
         self._shared = shared
         self.replica = shared.replica

@@ -17,6 +17,7 @@ _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "auto_sync": util.asbool,
     "timeout": float,
     "user_version": int,
+    "cache_bytes": int,
 }
 _CONNECTIONS_KEY = "lazypage_connections"
 _Result = TypeVar("_Result")

@@ -53,7 +53,7 @@ class DatabaseClient(BaseDatabaseClient):
     ) -> tuple[list[str], dict[str, str] | None]:
         options = settings_dict["OPTIONS"]
         arguments = [cls.executable_name, "sql", settings_dict["NAME"]]
-        for name in ("replica", "config", "mode", "user_version"):
+        for name in ("replica", "config", "mode", "user_version", "cache_bytes"):
             if options.get(name) is not None:
                 arguments += [f"--{name.replace('_', '-')}", str(options[name])]
         token = options.get("token")
