@@ -39,4 +39,4 @@ rest is cache misses in page lookups, the allocator and SQLite, which a batch of
 
 ## Noticed
 AWS-LC seeds its generator from CPU jitter at first use, which is visible in the profile of every short-lived client process. It is a
-build-time option of `aws-lc-sys`, which an environment variable selects. Its cost to an application's first wake was not measured.
+build-time option of `aws-lc-sys`, which an environment variable selects. `handshake-randomness.md` removes that cost.

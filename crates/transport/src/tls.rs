@@ -1,5 +1,7 @@
 //! TLS settings that clients and servers share. All connections use TLS 1.3.
 
+mod key_exchange;
+
 use std::io;
 use std::sync::Arc;
 
@@ -7,6 +9,8 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{AlertDescription, RootCertStore};
+
+pub(crate) use self::key_exchange::{SystemRandom, X25519};
 
 /// The name in the certificate that nodes present to devices. It does not depend on the address,
 /// so a proxy or load balancer needs no certificate of its own.
@@ -23,13 +27,19 @@ pub(crate) const REFUSAL_ALERT: AlertDescription = AlertDescription::UserCancele
 /// and the server's each fit in one datagram.
 pub(crate) fn build_crypto_provider(post_quantum: bool) -> Arc<CryptoProvider> {
     use aws_lc_rs::{cipher_suite, kx_group};
-    let mut kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    let mut kx_groups = vec![&X25519, kx_group::SECP256R1];
     if post_quantum {
         kx_groups.insert(0, kx_group::X25519MLKEM768);
     }
     let cipher_suites =
         vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() })
+    let secure_random = &SystemRandom;
+    Arc::new(CryptoProvider {
+        cipher_suites,
+        kx_groups,
+        secure_random,
+        ..aws_lc_rs::default_provider()
+    })
 }
 
 pub(crate) fn parse_server_name(name: &str) -> io::Result<ServerName<'static>> {

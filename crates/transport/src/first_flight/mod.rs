@@ -12,6 +12,7 @@
 
 #[cfg(feature = "server")]
 mod key_ring;
+mod sealing;
 #[cfg(feature = "server")]
 mod server;
 mod session;
@@ -20,8 +21,7 @@ use std::time::Duration;
 
 use lazypage_core::format::encode_value;
 use lazypage_core::wire::{Operation, Request};
-use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128;
-use rustls::crypto::hpke::{Hpke, HpkePublicKey};
+use rustls::crypto::SecureRandom;
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "server")]
@@ -29,6 +29,8 @@ pub use key_ring::FirstFlightKeys;
 #[cfg(feature = "server")]
 pub(crate) use server::ServerCrypto;
 pub(crate) use session::ClientCrypto;
+
+use crate::tls::SystemRandom;
 
 /// Nodes erase a key at this age. It leaves an hour of the promised 7 days for a late erasure.
 pub(crate) const KEY_LIFETIME: Duration = Duration::from_secs((7 * 24 - 1) * 3600);
@@ -38,7 +40,9 @@ pub(crate) const MAX_AGE_ERROR: Duration = Duration::from_secs(30);
 /// A longer request waits for the handshake: its copies would delay the client's second flight.
 pub(crate) const MAX_FIRST_REQUEST_BYTES: usize = 6 << 10;
 
-static HPKE: &dyn Hpke = DH_KEM_X25519_HKDF_SHA256_AES_128;
+#[cfg(feature = "server")]
+static HPKE: &dyn rustls::crypto::hpke::Hpke =
+    rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128;
 const HPKE_INFO: &[u8] = b"lazypage first flight 1";
 
 /// The public half of one of the cluster's keys.
@@ -81,13 +85,11 @@ fn get_key_id(public_key: &[u8; 32]) -> KeyId {
 /// Returns a new secret and its offer, or `None` if `key` is not a valid X25519 key.
 fn create_offer(key: ServerKey) -> Option<([u8; 32], Offer)> {
     let mut secret = [0; 32];
-    rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut secret).ok()?;
+    SystemRandom.fill(&mut secret).ok()?;
     let plaintext = encode_value(&FlightSecret { secret, key_age_ms: key.age_ms });
     let key_id = get_key_id(&key.public_key);
-    let public_key = HpkePublicKey(key.public_key.into());
     let (encapsulated_key, ciphertext) =
-        HPKE.seal(HPKE_INFO, &key_id, &plaintext, &public_key).ok()?;
-    let encapsulated_key = encapsulated_key.0.try_into().ok()?;
+        sealing::seal_message(&key.public_key, HPKE_INFO, &key_id, plaintext)?;
     Some((secret, Offer { key_id, encapsulated_key, ciphertext }))
 }
 
