@@ -263,5 +263,5 @@ impl ChangedRecords {
 type WrittenTable = (Table, TreeChanges);
 
 fn read_table(replica: &Replica, name: &str) -> Result<Table> {
-    Table::parse(name, &replica.query(COLUMNS_SQL, params![name])?.rows.rows)
+    Table::parse(name, &replica.query_catalog(COLUMNS_SQL, params![name])?)
 }

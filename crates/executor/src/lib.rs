@@ -31,7 +31,7 @@ pub use lazypage_patched_sqlite::get_sqlite_version;
 pub use lazypage_patched_sqlite::time_zone::{capture_time_zone, read_system_transitions};
 pub use lazypage_vfs::{
     ContentVersion, DirtyPages, MathLibrary, MemorySource, Omission, PageSource, PageStamp,
-    PartialState, REBUILD_MATH_INDEXES_SQL, SourceSnapshot, find_index_library,
+    PartialState, REBUILD_MATH_INDEXES_SQL, SchemaKey, SourceSnapshot, find_index_library,
 };
 pub use options::{ConnectionOptions, RunMode, RunOptions, Sandbox};
 pub use pool::{AttachedSource, ConnectionPool, PooledConnection};

@@ -3,7 +3,7 @@
 //! SQLite reaches a row only through its b-tree, from the root. So a subtree whose top page it has
 //! neither read nor written is unchanged, and is not read here either: it may not be resident.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lazypage_core::script::Value;
 use lazypage_core::{PageIndex, PageSet, Result};
@@ -31,6 +31,9 @@ pub struct TransactionPages<'a> {
     pub base_page_count: u32,
     /// Includes every page of the base that SQLite has read.
     pub read_pages: &'a PageSet,
+    /// The pages that this transaction has probably read. If they do not lead to every change,
+    /// `read_pages` is used, which can be much larger.
+    pub recent_pages: &'a PageSet,
     pub dirty_indexes: PageSet,
     /// Returns `None` for a page that the transaction has not written.
     pub read_dirty_page: &'a dyn Fn(PageIndex) -> Result<Option<Vec<u8>>>,
@@ -42,11 +45,19 @@ enum Version {
     New,
 }
 
+/// The records of the cells that differ, the other cells of the changed pages, and the unchanged pages
+/// that SQLite has read.
+type TreeComparison = (TreeChanges, Vec<Cell>, Vec<PageNumber>);
+
 pub struct Comparison<'a> {
     pages: TransactionPages<'a>,
     header: Header,
     /// Dirty pages of the base whose role has not been found yet.
     unexplained_indexes: PageSet,
+    /// The pages below which the comparison looks for changes, besides the dirty ones.
+    accessed_pages: &'a PageSet,
+    /// Whether a page that is not accessed has entered or left a table, perhaps with a subtree.
+    has_moved_unread_page: bool,
     pub has_changed_schema: bool,
 }
 
@@ -62,7 +73,14 @@ impl<'a> Comparison<'a> {
             .filter(|&index| !known_numbers.contains(&(index + 1)))
             .collect();
         let has_changed_schema = header.schema_fields != new_header.schema_fields;
-        Ok(Self { pages, header, unexplained_indexes, has_changed_schema })
+        Ok(Self {
+            accessed_pages: pages.recent_pages,
+            pages,
+            header,
+            unexplained_indexes,
+            has_moved_unread_page: false,
+            has_changed_schema,
+        })
     }
 
     /// Returns the changes of each of `table_roots`. The trees `index_roots` are only traversed.
@@ -71,13 +89,11 @@ impl<'a> Comparison<'a> {
         table_roots: &[PageNumber],
         index_roots: &[PageNumber],
     ) -> Result<Vec<TreeChanges>> {
-        for &root in index_roots {
-            self.list_tree_pages(root, Version::Old)?;
-            self.list_tree_pages(root, Version::New)?;
-        }
-        let mut trees = Vec::new();
-        for &root in table_roots {
-            trees.push(self.compare_tree(root)?);
+        let mut trees = self.compare_cells(table_roots, index_roots)?;
+        // A subtree that has changed has a dirty page below clean ones, or has another parent.
+        if self.has_moved_unread_page || !self.unexplained_indexes.is_empty() {
+            self.accessed_pages = self.pages.read_pages;
+            trees = self.compare_cells(table_roots, index_roots)?;
         }
         // An overflow page can change while its cell stays the same.
         for (changes, kept_cells, kept_pages) in &mut trees {
@@ -97,17 +113,26 @@ impl<'a> Comparison<'a> {
         Ok(trees.into_iter().map(|(changes, ..)| changes).collect())
     }
 
-    /// Returns the records of the cells that differ, the other cells of the changed pages, and the
-    /// unchanged pages that SQLite has read.
-    fn compare_tree(&mut self, root: u32) -> Result<(TreeChanges, Vec<Cell>, Vec<PageNumber>)> {
+    fn compare_cells(
+        &mut self,
+        table_roots: &[PageNumber],
+        index_roots: &[PageNumber],
+    ) -> Result<Vec<TreeComparison>> {
+        for &root in index_roots {
+            self.list_tree_pages(root, Version::Old)?;
+            self.list_tree_pages(root, Version::New)?;
+        }
+        table_roots.iter().map(|&root| self.compare_tree(root)).collect()
+    }
+
+    fn compare_tree(&mut self, root: u32) -> Result<TreeComparison> {
         let old_pages = self.list_tree_pages(root, Version::Old)?;
         let new_pages = self.list_tree_pages(root, Version::New)?;
-        let is_clean = |number: &PageNumber| !self.pages.dirty_indexes.contains(number - 1);
-        let clean_pages: BTreeSet<_> =
-            old_pages.intersection(&new_pages).copied().filter(is_clean).collect();
+        let clean_pages = (&old_pages.0 & &new_pages.0) - &self.pages.dirty_indexes.0;
         let mut versions_by_cell = BTreeMap::<Cell, Vec<Version>>::new();
         for (pages, version) in [(old_pages, Version::Old), (new_pages, Version::New)] {
-            for &number in pages.difference(&clean_pages) {
+            for number in (pages.0 - &clean_pages).iter().map(|index| index + 1) {
+                self.has_moved_unread_page |= !self.is_accessed(number);
                 for cell in self.read_cells(number, version)? {
                     versions_by_cell.entry(cell).or_default().push(version);
                 }
@@ -122,14 +147,14 @@ impl<'a> Comparison<'a> {
                 _ => return Err(describe_malformed_page(root)),
             }
         }
-        let kept_pages = clean_pages.into_iter().filter(|&number| self.is_accessed(number));
-        Ok((changes, kept_cells, kept_pages.collect()))
+        let kept_pages = clean_pages & &self.accessed_pages.0;
+        Ok((changes, kept_cells, kept_pages.iter().map(|index| index + 1).collect()))
     }
 
     fn is_accessed(&self, number: PageNumber) -> bool {
         let index = number.wrapping_sub(1);
         index == 0
-            || self.pages.read_pages.contains(index)
+            || self.accessed_pages.contains(index)
             || self.pages.dirty_indexes.contains(index)
     }
 
@@ -148,16 +173,15 @@ impl<'a> Comparison<'a> {
         page.list_cells(&self.header).ok_or_else(|| describe_malformed_page(number))
     }
 
-    /// Returns `root`, and the children of each interior page that SQLite has accessed.
-    fn list_tree_pages(&mut self, root: u32, version: Version) -> Result<BTreeSet<PageNumber>> {
-        let mut pages = BTreeSet::new();
+    /// Returns the indexes of `root`, and of the children of each interior page that SQLite has accessed.
+    fn list_tree_pages(&mut self, root: u32, version: Version) -> Result<PageSet> {
+        let mut pages = PageSet::default();
         let mut level = vec![root];
         while !level.is_empty() {
             for &number in &level {
-                if number == 0 || !pages.insert(number) {
+                if number == 0 || !pages.insert(number - 1) {
                     return Err(describe_malformed_page(root));
                 }
-                self.unexplained_indexes.remove(number - 1);
             }
             level.retain(|&number| self.is_accessed(number));
             for number in std::mem::take(&mut level) {
@@ -169,6 +193,7 @@ impl<'a> Comparison<'a> {
                 level.extend(page.list_children().ok_or_else(|| describe_malformed_page(number))?);
             }
         }
+        self.unexplained_indexes.0 -= &pages.0;
         Ok(pages)
     }
 

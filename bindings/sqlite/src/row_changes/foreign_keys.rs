@@ -23,11 +23,14 @@ const FOREIGN_KEYS_SQL: &str = r#"
     WHERE child.type = 'table' ORDER BY child.name, list.id, list.seq"#;
 
 /// Finds no row if a foreign key of one of the tables `?1` is violated, unless `?2` lists it. The order
-/// of the join keeps SQLite from checking any other table.
+/// of the join keeps SQLite from checking any other table. The definition of a child contains its own
+/// name and those of its parents, unless a name has a quote, which it may double.
 const NEW_KEY_GUARD_SQL: &str = r#"SELECT 1 WHERE NOT EXISTS (
     SELECT 1 FROM sqlite_schema AS child CROSS JOIN pragma_foreign_key_list(child.name) AS list
         CROSS JOIN pragma_foreign_key_check(child.name) AS violation
     WHERE child.type = 'table' AND violation.fkid = list.id
+        AND EXISTS (SELECT 1 FROM json_each(?1)
+            WHERE instr(lower(child.sql), lower(value)) OR value GLOB '*["''`]*')
         AND (child.name COLLATE NOCASE IN (SELECT value FROM json_each(?1))
             OR list."table" COLLATE NOCASE IN (SELECT value FROM json_each(?1)))
         AND (child.name, list."table", list."from")
@@ -45,7 +48,7 @@ pub struct ForeignKey {
 }
 
 pub fn read_foreign_keys(replica: &Replica) -> Result<Vec<ForeignKey>> {
-    let rows = replica.query(FOREIGN_KEYS_SQL, &[])?.rows.rows;
+    let rows = replica.query_catalog(FOREIGN_KEYS_SQL, &[])?;
     let parse_key = |rows: &[Vec<Value>]| {
         let list_texts = |index: usize| {
             let get_text = |row: &Vec<Value>| match &row[index] {

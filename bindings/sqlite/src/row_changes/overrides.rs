@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 
 use lazypage_client::{Replica, Value, params};
+use lazypage_core::script::tokens::{Token, tokenize};
 use lazypage_core::{Result, bail};
 
 use crate::host_connection::HostConnection;
@@ -18,6 +19,24 @@ const DEFINITIONS_SQL: &str = "
 
 /// SQLite's full-text modules register these as an application would. Each can also name a column.
 const MODULE_FUNCTIONS: [&str; 5] = ["highlight", "match", "offsets", "optimize", "snippet"];
+
+/// Returns false only if the INSERT, UPDATE or DELETE `sql` itself calls no function.
+pub fn may_have_call(sql: &str) -> bool {
+    /// SQLite calls a function for each of these.
+    const OPERATORS: [&str; 7] =
+        ["like", "glob", "regexp", "match", "current_date", "current_time", "current_timestamp"];
+    /// These are reserved, so none is the name of a function.
+    const KEYWORDS: [&str; 7] = ["values", "in", "and", "or", "not", "where", "set"];
+    let tokens = Vec::from_iter(tokenize(sql));
+    let is_any = |token: &Token, words: &[&str]| words.iter().any(|word| token.is_keyword(word));
+    let is_call = |[previous, name, next]: &[Token; 3]| {
+        next.text == "("
+            && !(name.text == "," || is_any(name, &KEYWORDS) || previous.is_keyword("into"))
+    };
+    sql.contains("->")
+        || tokens.iter().any(|token| is_any(token, &OPERATORS))
+        || tokens.array_windows().any(is_call)
+}
 
 /// The built-in functions that a connection has replaced.
 pub struct Overrides {
@@ -83,7 +102,7 @@ impl Overrides {
 
     /// Fails if a generated column or an index of `table_name` may call one.
     pub fn check_table(&self, replica: &Replica, table_name: &str) -> Result<()> {
-        for definition in replica.query(DEFINITIONS_SQL, params![table_name])?.rows.rows.concat() {
+        for definition in replica.query_catalog(DEFINITIONS_SQL, params![table_name])?.concat() {
             if let Value::Text(sql) = definition
                 && let Some(name) = self.find_call(&sql)?
             {

@@ -43,7 +43,7 @@ impl Schema {
     /// `read_pages` includes every page that the connection has read.
     pub fn read(replica: &Replica, read_pages: &PageSet) -> Result<Self> {
         let mut schema = Self::default();
-        for row in replica.query(SCHEMA_SQL, &[])?.rows.rows {
+        for row in replica.query_catalog(SCHEMA_SQL, &[])? {
             let [Value::Text(kind), Value::Text(name), root, sql, own_name] = &row[..] else {
                 bail!(Corrupt, "sqlite_schema has the malformed row {row:?}");
             };

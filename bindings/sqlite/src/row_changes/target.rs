@@ -62,11 +62,11 @@ fn read_target(commit: &Commit, name: &str) -> Result<Target> {
         [_, Value::Text(name), Value::Text(collation)] => (name.clone(), collation.clone()),
         _ => Default::default(),
     };
-    let rows = commit.replica.query(UNIQUE_KEYS_SQL, params![name])?.rows.rows;
+    let rows = commit.replica.query_catalog(UNIQUE_KEYS_SQL, params![name])?;
     let unique_keys: Vec<Vec<_>> = (rows.chunk_by(|left, right| left[0] == right[0]))
         .map(|key| key.iter().map(parse_column).collect())
         .collect();
-    let definition = commit.replica.query(DEFINITION_SQL, params![name])?.rows.rows.concat();
+    let definition = commit.replica.query_catalog(DEFINITION_SQL, params![name])?.concat();
     let [table_sql, index_sql, text_columns] = [0, 1, 2].map(|index| match definition.get(index) {
         Some(Value::Text(text)) => text.to_ascii_lowercase(),
         Some(Value::NonUtf8Text(bytes)) => String::from_utf8_lossy(bytes).to_ascii_lowercase(),

@@ -28,7 +28,7 @@ pub fn build_trigger_guard(
     let changes = Value::from(json!(changes).to_string());
     let sql =
         format!("SELECT json_group_array(DISTINCT hex(item.sql)) {TRIGGERS_SQL} HAVING count(*)");
-    let known_triggers = replica.query(&sql, std::slice::from_ref(&changes))?.rows.rows;
+    let known_triggers = replica.query_catalog(&sql, std::slice::from_ref(&changes))?;
     let sql = format!(
         "SELECT 1 WHERE NOT EXISTS (SELECT 1 {TRIGGERS_SQL} \
          AND hex(item.sql) NOT IN (SELECT value FROM json_each(?2)))"

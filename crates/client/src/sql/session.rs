@@ -74,6 +74,7 @@ pub(crate) struct ConnectionPool {
     view_file: Mutex<(Option<Arc<ViewFile>>, bool)>,
     /// The view's version and the count of fetched pages when a search last found no duplicate key.
     pub(super) view_without_duplicates: Mutex<Option<(u128, u64)>>,
+    pub(super) catalog: Mutex<super::catalog::CatalogCache>,
 }
 
 impl ConnectionPool {

@@ -103,8 +103,9 @@ impl<'a> TreeRanges<'a> {
     /// if that has no rowid.
     pub fn build_index_queries(&self, table: &Table, tree_name: &str) -> Result<Vec<Statement>> {
         const KEY_SQL: &str = "SELECT 1 FROM pragma_index_xinfo(?1) WHERE key OR ?1 <> ?2";
-        let key_columns = self.commit.replica.query(KEY_SQL, params![tree_name, &*table.name])?;
-        let key_length = key_columns.rows.rows.len();
+        let key_columns =
+            self.commit.replica.query_catalog(KEY_SQL, params![tree_name, &*table.name])?;
+        let key_length = key_columns.len();
         let read_key = |bound: &Option<Cell>| {
             let Some(cell) = bound else { return Ok(vec![Value::Null; key_length]) };
             let values = self.header.read_values(cell, |number| read_page(self.commit, number))?;

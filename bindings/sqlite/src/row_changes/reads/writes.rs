@@ -23,6 +23,7 @@ use super::program::{Program, Programs};
 use crate::bound_sql::BoundSql;
 use crate::page_accesses::PageAccesses;
 use crate::row_changes::events::{RowKey, StatementRun};
+use crate::row_changes::overrides::may_have_call;
 use crate::row_changes::target::Target;
 use crate::row_changes::{Commit, WrittenTable};
 use crate::words::{Names, format_clause, has_subquery, list_equalities};
@@ -223,7 +224,11 @@ impl<'a, 'b> Writes<'a, 'b> {
         }
         *reads.write_pages |= &**write_pages;
         // A blob handle in a function reads the pages of write cursors without a reported access.
-        if reads.commit.overrides.may_call_application(&program.explained_names) {
+        let has_indirect_sql = !program.triggers.is_empty()
+            || reads.commit.schema.iterate_views(&program.explained_names).next().is_some();
+        if (has_indirect_sql || may_have_call(&run.logged.text.sql))
+            && reads.commit.overrides.may_call_application(&program.explained_names)
+        {
             let accesses =
                 PageAccesses { write_pages: reads.write_pages.clone(), ..PageAccesses::default() };
             reads.add_unexplained_accesses(&accesses, &Names::default());
