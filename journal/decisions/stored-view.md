@@ -38,3 +38,10 @@ SELECT queries are pinned. Times of calls are thread CPU time, averaged over 64 
 | bitmap per batch | 89 MB | 17 to 19 ms |
 
 The file holds a second copy of queued photos, 1,011 MB here, until the outbox drains.
+
+## Saving by cost
+The view was saved after every 64 writes, whatever they cost. Six inserts of 10,000 rows were thus replayed at every start, in 150 to 180 ms.
+It is now saved after 256 units: a page read counts 1, and a page write or a write counts 4. The same start takes 19 ms. Saving at the close
+was not built, since a phone kills its applications, and the CLI would add an fsync to each command.
+
+The rest of a start grows with the cache and the outbox, which are decoded whole. 100 MB of pages take 8 ms, and 2,000 queued writes 7 ms more.

@@ -116,7 +116,9 @@ pub(crate) struct PageReader {
     pub predicts_reads: bool,
     /// The result of that read. Once it has arrived, every miss fails.
     pub early_rows: Option<Box<QueryRows>>,
-    planner: FetchPlanner<FrameStream>,
+    /// The pages that have been read, each as often as it was.
+    pub read_count: u32,
+    pub planner: FetchPlanner<FrameStream>,
     /// The last frame, by index. It serves a miss even if the cache is full or tiny.
     last_pages: Vec<Page>,
 }
@@ -134,6 +136,7 @@ impl PageReader {
             accepts_rows: false,
             predicts_reads: false,
             early_rows: None,
+            read_count: 0,
             last_pages: Vec::new(),
         }
     }
@@ -160,8 +163,9 @@ impl PageReader {
         &mut self,
         index: PageIndex,
         page: &mut [u8],
-        describe_query: impl FnOnce() -> Option<Script>,
+        describe_query: impl FnOnce() -> Option<RunningQuery>,
     ) -> Result<()> {
+        self.read_count = self.read_count.saturating_add(1);
         if !self.view.read_page(index, page).map_err(|error| self.explain_miss(error))? {
             self.read_snapshot_page(index, page, describe_query)?;
         }

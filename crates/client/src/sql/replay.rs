@@ -516,6 +516,7 @@ impl Session {
                 view.replayed.insert(ReplayedPages::new(file, page_count))
             }
         };
+        replayed.add_read_cost(std::mem::take(&mut reader.read_count));
         let Some(changes) = changes else { return Ok(()) };
         replayed.set_page_count(changes.get_page_count());
         for page in changes.iter() {

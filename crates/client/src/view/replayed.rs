@@ -25,8 +25,11 @@ const HEADER_BYTES: usize = 128;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The page bytes that a view keeps in memory.
 const MAX_RECENT_BYTES: usize = 2 << 20;
-/// The writes that are replayed after reopening.
-const MAX_UNSAVED_ENTRY_COUNT: usize = 64;
+/// Bounds the replay after reopening, to about 20 writes of one row. The unit is the read of a page.
+const MAX_UNSAVED_COST: u32 = 256;
+/// The cost of running a write, apart from its pages.
+const ENTRY_COST: u32 = 4;
+const PAGE_WRITE_COST: u32 = 4;
 
 /// The position of a batch's index, and the checksum of its content.
 #[derive(Clone, Copy, Default)]
@@ -95,14 +98,14 @@ pub(crate) struct ReplayedPages {
     recent: BTreeMap<PageIndex, Bytes>,
     /// Oldest first.
     batches: Arc<Vec<Arc<Batch>>>,
-    /// The progress that the header was last written for, unless a batch has followed.
-    saved_entry_count: Option<usize>,
+    /// The cost of replaying the writes since the header was last written.
+    unsaved_cost: u32,
 }
 
 impl ReplayedPages {
     pub fn new(file: Arc<ViewFile>, page_count: u32) -> Self {
         let (recent, batches) = Default::default();
-        Self { file, page_count, recent, batches, saved_entry_count: Some(0) }
+        Self { file, page_count, recent, batches, unsaved_cost: 0 }
     }
 
     /// Returns what was last saved, if it is intact, belongs to `snapshot` and `is_usable`.
@@ -133,7 +136,6 @@ impl ReplayedPages {
         };
         let progress = Some(progress).filter(is_usable)?;
         let mut pages = Self::new(file.clone(), fields.get_u32());
-        pages.saved_entry_count = Some(progress.get_entry_count());
         let (mut extent, mut end, mut batches) =
             (Extent::decode(&mut fields)?, file_length, Vec::new());
         while extent.length > 0 {
@@ -190,7 +192,13 @@ impl ReplayedPages {
             self.write_batch()?;
         }
         self.recent.insert(index, page);
+        self.unsaved_cost = self.unsaved_cost.saturating_add(PAGE_WRITE_COST);
         Ok(())
+    }
+
+    /// Counts the cost of a write that has read `page_count` pages.
+    pub fn add_read_cost(&mut self, page_count: u32) {
+        self.unsaved_cost = self.unsaved_cost.saturating_add(page_count).saturating_add(ENTRY_COST);
     }
 
     fn get_last_index(&self) -> Extent {
@@ -213,19 +221,18 @@ impl ReplayedPages {
         let batch = Batch { index: Extent { offset, length, checksum }, pages };
         Arc::make_mut(&mut self.batches).push(Arc::new(batch));
         self.recent.clear();
-        self.saved_entry_count = None;
+        self.unsaved_cost = MAX_UNSAVED_COST;
         Ok(())
     }
 
     /// Stores the pages as the result of `progress` on `snapshot`, if enough has changed.
     pub fn save_if_due(&mut self, snapshot: SnapshotId, progress: &Progress) -> Result<()> {
-        let entry_count = progress.get_entry_count();
-        if self.saved_entry_count.is_some_and(|it| entry_count < it + MAX_UNSAVED_ENTRY_COUNT) {
+        if self.unsaved_cost < MAX_UNSAVED_COST {
             return Ok(());
         }
         // After a failure, the next attempt is due no sooner than after a success.
         let result = self.write_batch().and_then(|()| self.file.file.sync());
-        self.saved_entry_count = Some(entry_count);
+        self.unsaved_cost = 0;
         result?;
         let mut header = encode_header_prefix(snapshot);
         header.put_u64(progress.last_sequence);
