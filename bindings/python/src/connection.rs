@@ -68,6 +68,7 @@ pub struct StatementResult {
     is_insert: bool,
     changed_row_count: Option<u64>,
     last_insert_rowid: Option<i64>,
+    needs_lookahead: bool,
 }
 
 /// Reads only the names that `sql` uses from a mapping, as module `sqlite3` does.
@@ -117,7 +118,9 @@ impl Connection {
 
     fn execute(&self, sql: &str, parameters: &Bound<'_, PyAny>) -> PyResult<StatementResult> {
         let (py, parameters) = (parameters.py(), extract_parameters(sql, parameters)?);
-        let result = self.run_call(py, |connection| connection.execute(sql, parameters))?;
+        let (result, needs_lookahead) = self.run_call(py, |connection| {
+            Ok((connection.execute(sql, parameters)?, connection.needs_lookahead()))
+        })?;
         let mut values = result.rows.rows.iter().flatten();
         Ok(StatementResult {
             rows: convert_rows(py, &result.rows)?,
@@ -129,6 +132,17 @@ impl Connection {
             declared_types: result.rows.declared_types,
             changed_row_count: result.changed_row_count,
             last_insert_rowid: result.last_insert_rowid,
+            needs_lookahead,
+        })
+    }
+
+    fn prefetch_rows(&self, sql: &str, parameter_rows: &Bound<'_, PyAny>) -> PyResult<()> {
+        // The statement of an invalid row reports its error.
+        let rows = parameter_rows.try_iter()?;
+        let rows = Vec::from_iter(rows.map_while(|row| extract_parameters(sql, &row.ok()?).ok()));
+        self.run_call(parameter_rows.py(), |connection| {
+            connection.prefetch_statements(rows.into_iter().map(|parameters| (sql, parameters)));
+            Ok(())
         })
     }
 

@@ -176,11 +176,16 @@ pub fn find_open_file(name_address: usize) -> Result<OpenFile> {
         .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
 }
 
-fn parse_integer_parameter<T: FromStr>(request: &OpenRequest<'_>, name: &CStr) -> Result<Option<T>> {
+fn parse_integer_parameter<T: FromStr>(
+    request: &OpenRequest<'_>,
+    name: &CStr,
+) -> Result<Option<T>> {
     let Some(text) = request.get_parameter(name) else { return Ok(None) };
     let name = name.to_string_lossy();
     let value = text.parse();
-    value.map(Some).map_err(|_| error!(InvalidArgument, "{name} {text:?} is not an integer in its range"))
+    value
+        .map(Some)
+        .map_err(|_| error!(InvalidArgument, "{name} {text:?} is not an integer in its range"))
 }
 
 fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {

@@ -31,7 +31,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
-use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{Derivation, KeyList, Settings};
 use lazypage_core::{Result, bail};
@@ -54,7 +53,7 @@ use self::script::{ScriptInputs, record_best_script};
 use self::table::{COLUMNS_SQL, Table};
 use self::target::Target;
 use crate::row_log::{LoggedStatement, TransactionLog};
-use crate::words::Names;
+use crate::words::rename_schemas;
 use crate::write_statement::WriteStatement;
 
 /// What is known of a transaction, besides its pages.
@@ -78,17 +77,7 @@ pub struct Commit<'a> {
 impl Commit<'_> {
     /// Converts `sql` of its connection to SQL in which the volume is `main`.
     fn rename_schemas(&self, sql: &str) -> String {
-        let (mut text, mut end) = (String::new(), 0);
-        let pairs = tokenize(sql).zip(tokenize(sql).skip(1));
-        for (token, _) in pairs.filter(|(_, next)| next.text == ".") {
-            let names = Names::from_sql(token.text);
-            let is_volume = names.has_name(&self.schema_name);
-            if is_volume != names.has_name("main") {
-                text.extend([&sql[end..token.offset], if is_volume { "main" } else { "temp" }]);
-                end = token.offset + token.text.len();
-            }
-        }
-        text + &sql[end..]
+        rename_schemas(sql, &self.schema_name)
     }
 
     /// Returns a handle of the replica that fetches no page.

@@ -206,3 +206,18 @@ pub fn list_equalities(condition: &str) -> Vec<(String, &str)> {
     };
     list_conjuncts(condition).into_iter().filter_map(parse_term).collect()
 }
+
+/// Converts `sql` of a connection in which the volume is `schema_name` to SQL in which it is `main`.
+pub fn rename_schemas(sql: &str, schema_name: &str) -> String {
+    let (mut text, mut end) = (String::new(), 0);
+    let pairs = tokenize(sql).zip(tokenize(sql).skip(1));
+    for (token, _) in pairs.filter(|(_, next)| next.text == ".") {
+        let names = Names::from_sql(token.text);
+        let is_volume = names.has_name(schema_name);
+        if is_volume != names.has_name("main") {
+            text.extend([&sql[end..token.offset], if is_volume { "main" } else { "temp" }]);
+            end = token.offset + token.text.len();
+        }
+    }
+    text + &sql[end..]
+}

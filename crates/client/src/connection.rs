@@ -8,6 +8,7 @@
 mod boundaries;
 mod counters;
 mod execution;
+mod lookahead;
 mod read_set;
 mod runner;
 mod single_write;
@@ -201,7 +202,14 @@ impl Connection {
     /// Runs each statement of `sql` as [`Self::execute`] does, until one fails.
     pub fn execute_batch(&mut self, sql: &str) -> Result<()> {
         let mut statements = split_statements(sql).into_iter();
-        statements.try_for_each(|sql| self.execute(sql, Parameters::default()).map(drop))
+        while let Some(sql) = statements.next() {
+            self.execute(sql, Parameters::default())?;
+            if self.needs_lookahead() {
+                let upcoming = statements.as_slice().iter();
+                self.prefetch_statements(upcoming.map(|sql| (*sql, Parameters::default())));
+            }
+        }
+        Ok(())
     }
 
     /// Ends the transaction, also if that fails. Returns `None` if it has not written.

@@ -79,6 +79,7 @@ pub use pages::PageTransaction;
 pub use pending_write::PendingWrite;
 #[cfg(feature = "native")]
 pub use platform::SystemPlatform;
+pub use reader::RunningQuery;
 pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statistics, SyncReport};
 #[cfg(feature = "sql")]
 pub use sql::*;

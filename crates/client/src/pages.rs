@@ -9,7 +9,7 @@ use lazypage_core::{
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
-    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
+    PendingWrite, Replica, RunningQuery, Statistics, ViewInfo, WriteOptions, WriteResult,
     pending_write::Submission, reader::PageReader,
 };
 
@@ -113,7 +113,7 @@ impl PageTransaction {
         &mut self,
         index: PageIndex,
         page: &mut [u8],
-        describe_query: impl FnOnce() -> Option<Script>,
+        describe_query: impl FnOnce() -> Option<RunningQuery>,
     ) -> Result<()> {
         let (page_count, page_bytes) = (self.get_page_count(), self.get_page_size());
         if index >= page_count {

@@ -7,7 +7,7 @@ use std::{sync::Arc, task::Poll};
 use futures::StreamExt;
 use lazypage_core::{
     Error, ErrorKind, ErrorReason, Lsn, PageIndex, PageSet, Result, bail,
-    script::Script,
+    script::{Script, Statement},
     transport::FrameStream,
     wire::{Frame, QueryRows},
 };
@@ -23,6 +23,15 @@ use crate::{
 };
 
 pub(crate) type Fetch = lazypage_replica::Fetch<FrameStream>;
+
+/// What a SQLite of the caller's own is running when it misses a page.
+#[derive(Clone, Debug, Default)]
+pub struct RunningQuery {
+    /// The statement that needs the page.
+    pub script: Script,
+    /// The writes of its transaction since the previous description.
+    pub earlier_statements: Vec<Statement>,
+}
 
 /// What ends the wait of a reader.
 enum Event {
@@ -153,6 +162,20 @@ impl PageReader {
         }
     }
 
+    /// Fetches the pages of the leading part of `upcoming`. After a failure, misses fetch them.
+    #[cfg(feature = "sql")]
+    pub fn prefetch_upcoming(&mut self, upcoming: lazypage_replica::Upcoming) {
+        let (engine, view) = (&self.engine, &self.view);
+        let fetch = engine.start_fetches(|state, start_call| {
+            let prelude_count = view.count_prelude_entries(state);
+            self.planner.start_lookahead(state, upcoming, prelude_count, start_call)
+        });
+        let Ok(Some(mut fetch)) = fetch else { return };
+        let mut retry = Retry::new(engine);
+        while let Ok(Some(_)) = engine.receive_pages(&mut fetch, &mut retry) {}
+        self.planner.finish_lookahead(fetch);
+    }
+
     /// Reads a page of the view into `page`.
     pub fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         self.read_page_for_query(index, page, || None)
@@ -204,13 +227,16 @@ impl PageReader {
         &mut self,
         index: PageIndex,
         page: &mut [u8],
-        describe_query: impl FnOnce() -> Option<Script>,
+        describe_query: impl FnOnce() -> Option<RunningQuery>,
     ) -> Result<()> {
         if self.is_pinning {
             self.engine.lock().state.get_cache().get_working_set().pin_page(index);
         }
         if !self.read_resident(index, page)? {
-            if let Some(script) = describe_query() {
+            if let Some(RunningQuery { script, earlier_statements }) = describe_query() {
+                for statement in &earlier_statements {
+                    self.planner.add_earlier_statement(statement);
+                }
                 self.planner.describe_query(Arc::new(script));
             }
             self.fetch_page(index, page)?;
@@ -268,11 +294,10 @@ impl PageReader {
             return Ok(true);
         }
         let fetch = self.engine.start_fetches(|state, start_call| {
-            let entry_count = self.view.progress.get_entry_count();
             let miss = Miss {
                 index,
                 touched: &self.touched,
-                prelude_count: if self.view.is_current(state) { entry_count } else { 0 },
+                prelude_count: self.view.count_prelude_entries(state),
                 is_pinned: self.is_pinning,
                 accepts_rows: self.accepts_rows,
                 predicts_reads: self.predicts_reads,

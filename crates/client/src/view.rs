@@ -186,6 +186,11 @@ impl View {
                 || state.count_inexact_commits() == self.inexact_commit_count)
     }
 
+    /// Returns the number of leading live entries that a server runs to reproduce this view.
+    pub fn count_prelude_entries(&self, state: &ReplicaState) -> usize {
+        if self.is_current(state) { self.progress.get_entry_count() } else { 0 }
+    }
+
     /// Returns whether pages have arrived since the view was created, in this process or another.
     pub fn has_new_pages(&self, shared: &mut Shared) -> bool {
         shared.fetched_page_count != self.fetched_page_count

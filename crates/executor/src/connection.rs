@@ -456,6 +456,8 @@ impl<S: PageSource + 'static> Connection<S> {
         self.unconfirmed_version = None;
         let has_unknown_pages = self.get_partial_state().has_unknown_pages;
         self.session.handle.set_unknown_pages(has_unknown_pages);
+        let discards_results = options.discard_rows && options.discard_changes;
+        self.session.handle.allow_stubs(options.allows_stubs && discards_results);
         self.apply_limits(sandbox);
         self.session
             .handle

@@ -159,6 +159,8 @@ pub struct RunOptions {
     pub row_fates: RowFates,
     /// Replaces the limits of a sandboxed connection for this transaction.
     pub sandbox: Option<Sandbox>,
+    /// With `discard_rows` and `discard_changes`: replaces unknown functions and collations by stubs.
+    pub allows_stubs: bool,
 }
 
 impl From<RunMode> for RunOptions {

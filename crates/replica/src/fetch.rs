@@ -1,10 +1,13 @@
 //! Decides what a transaction fetches when it misses a page.
 //!
 //! The first miss of a script asks the server to run it, so one round trip brings all its pages.
-//! Other misses fetch by index, with read-ahead. The type parameter `S` is the driver's handle of a
+//! If that request was abridged and misses continue, a complete one follows. Other misses fetch by index,
+//! with read-ahead. The type parameter `S` is the driver's handle of a
 //! reply, which cancels the call when it is dropped.
 
+mod lookahead;
 mod prediction;
+mod query;
 mod read_ahead;
 mod script;
 
@@ -12,11 +15,17 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use lazypage_core::{
     PageIndex, PageSet,
-    script::Script,
+    script::{Script, Statement},
     wire::{Operation, Prefetch, SnapshotInfo},
 };
 
+use self::{
+    lookahead::Lookahead,
+    query::{Detail, EarlierStatements, QueryScripts},
+    script::MAX_COMPLETE_PARAMETER_BYTES,
+};
 pub use self::{
+    lookahead::Upcoming,
     prediction::ReadPredictor,
     read_ahead::ReadAhead,
     script::{
@@ -36,6 +45,8 @@ const MIN_PIPELINED_PAGE_COUNT: usize = 128;
 const MAX_FETCH_COUNT: usize = 4;
 /// After this many single-page fetches, a script whose reply was truncated is sent again.
 const MAX_SCATTERED_MISS_COUNT: u32 = 2;
+/// A complete request waits for one more such fetch for each this many bytes, whose upload takes as long.
+const UPLOAD_BYTES_PER_MISS: usize = 64 << 10;
 /// A larger volume has many writers, so predicted pages would change before they are read.
 const MAX_PREDICTED_VOLUME_BYTES: u64 = 256 << 20;
 /// Each prediction is a copy of the script.
@@ -124,6 +135,18 @@ struct Query {
     delay_miss_count: u32,
     /// Whether a reply has had all its pages, apart from those that were on their way.
     is_answered: bool,
+    detail: Detail,
+    /// If the last request was abridged: the size of a complete one.
+    complete_bytes: Option<usize>,
+}
+
+impl Query {
+    /// Returns the query that follows if the reply to this one lacks a page that the script needs.
+    fn escalate_detail(self) -> Option<Self> {
+        let upload_miss_count = (self.complete_bytes? / UPLOAD_BYTES_PER_MISS) as u32;
+        let delay_miss_count = MAX_SCATTERED_MISS_COUNT + upload_miss_count;
+        Some(Self { detail: Detail::Complete, complete_bytes: None, delay_miss_count, ..self })
+    }
 }
 
 /// The fetches of one transaction.
@@ -133,6 +156,10 @@ pub struct FetchPlanner<S> {
     query: Option<Query>,
     /// The last argument of `describe_query`, so that its prefetch does not start again.
     described_script: Option<Arc<Script>>,
+    /// A script without statements, for those of a lookahead.
+    settings: Script,
+    earlier: EarlierStatements,
+    lookahead: Lookahead,
     fetches: VecDeque<Fetch<S>>,
     read_ahead: ReadAhead,
 }
@@ -141,21 +168,66 @@ impl<S> FetchPlanner<S> {
     /// Creates the planner of a transaction that reads `snapshot`.
     pub fn new(snapshot: SnapshotInfo) -> Self {
         let (query, described_script, fetches, read_ahead) = Default::default();
-        Self { snapshot, query, described_script, fetches, read_ahead }
+        let (settings, earlier, lookahead) = Default::default();
+        Self {
+            snapshot,
+            query,
+            described_script,
+            settings,
+            earlier,
+            lookahead,
+            fetches,
+            read_ahead,
+        }
     }
 
     /// Declares the script that causes the following reads.
     pub fn set_query(&mut self, script: Arc<Script>) {
-        let byte_limit = INITIAL_QUERY_BYTE_LIMIT;
-        self.query = Some(Query { script, byte_limit, delay_miss_count: 0, is_answered: false });
+        self.start_query(script, Detail::Short);
+    }
+
+    fn start_query(&mut self, script: Arc<Script>, detail: Detail) {
+        self.query = Some(Query {
+            script,
+            byte_limit: INITIAL_QUERY_BYTE_LIMIT,
+            delay_miss_count: 0,
+            is_answered: false,
+            detail,
+            complete_bytes: None,
+        });
+        self.lookahead.handle_next_statement();
         self.fetches.retain(|fetch| fetch.range.is_some());
     }
 
-    /// Like [`Self::set_query`], for a caller that declares its script again at every miss.
+    /// Like [`Self::set_query`], for a caller that declares its script again at every miss, and that may
+    /// have tables of its own.
     pub fn describe_query(&mut self, script: Arc<Script>) {
         if self.described_script.as_ref() != Some(&script) {
             self.described_script = Some(script.clone());
-            self.set_query(script);
+            self.start_query(script, Detail::Isolated);
+        }
+    }
+
+    /// Like [`Self::set_query`], for the start of an interactive transaction with the settings of `script`.
+    pub fn begin_transaction(&mut self, script: Arc<Script>) {
+        let Script { time_ms, seed, settings, .. } = *script;
+        self.settings = Script { time_ms, seed, settings, ..Script::default() };
+        self.earlier = EarlierStatements::default();
+        self.set_query(script);
+    }
+
+    /// Declares the statement of an interactive transaction that causes the following reads.
+    pub fn set_statement(&mut self, statement: &Statement) {
+        let statements = vec![shorten_statement(statement, MAX_COMPLETE_PARAMETER_BYTES)];
+        self.set_query(Arc::new(Script { statements, ..self.settings.clone() }));
+    }
+
+    /// Notes that the transaction has run `statement`, which can change what its later ones read.
+    pub fn add_earlier_statement(&mut self, statement: &Statement) {
+        self.earlier.add_statement(statement);
+        // The commit can still read pages for it.
+        if let Some(query) = &mut self.query {
+            query.script = Arc::new(self.settings.clone());
         }
     }
 
@@ -167,6 +239,7 @@ impl<S> FetchPlanner<S> {
         miss: Miss,
         start_call: StartCall<S>,
     ) -> Option<Fetch<S>> {
+        self.lookahead.handle_miss();
         let covers = |it: &Fetch<S>| it.range.as_ref().is_none_or(|it| it.contains(&miss.index));
         let mut fetch = match self.fetches.iter().position(covers) {
             Some(position) => self.fetches.remove(position),
@@ -202,10 +275,13 @@ impl<S> FetchPlanner<S> {
             self.query.iter_mut().for_each(|query| query.is_answered = true);
         } else if range.is_none() {
             let is_worth_repeating = transfer.is_truncated && transfer.received.len() > 1;
-            self.query = self.query.take().filter(|_| is_worth_repeating).map(|query| Query {
-                byte_limit: query.byte_limit.saturating_mul(4),
-                delay_miss_count: MAX_SCATTERED_MISS_COUNT,
-                ..query
+            self.query = self.query.take().and_then(|query| match is_worth_repeating {
+                true => Some(Query {
+                    byte_limit: query.byte_limit.saturating_mul(4),
+                    delay_miss_count: MAX_SCATTERED_MISS_COUNT,
+                    ..query
+                }),
+                false => query.escalate_detail(),
             });
         }
     }
@@ -227,23 +303,33 @@ impl<S> FetchPlanner<S> {
             if let Some(query) = &mut self.query {
                 query.delay_miss_count = match is_scattered {
                     true => query.delay_miss_count - 1,
-                    false => MAX_SCATTERED_MISS_COUNT,
+                    false => query.delay_miss_count.max(MAX_SCATTERED_MISS_COUNT),
                 };
             }
             return fetch;
         };
-        let Some(script) = create_prefetch_script(&query.script) else {
-            self.query = None;
+        let (prelude_count, detail) = (miss.prelude_count, query.detail);
+        let scripts = self.earlier.build_scripts(state, &query.script, prelude_count, detail);
+        let is_abridged =
+            scripts.as_ref().map_or(detail != Detail::Complete, |scripts| scripts.is_abridged);
+        let complete_bytes = is_abridged
+            .then(|| self.earlier.count_complete_bytes(state, &query.script, prelude_count));
+        let query = self.query.as_mut()?;
+        query.complete_bytes = complete_bytes;
+        let Some(QueryScripts { prelude, script, .. }) = scripts else {
+            self.query = self.query.take().and_then(Query::escalate_detail);
             return self.start_range_fetch(state, miss, start_call);
         };
         let is_script_whole = script == *query.script;
         let omits_arriving_pages = !miss.arriving.is_empty() && !query.is_answered;
         let arriving = if omits_arriving_pages { miss.arriving } else { &PageSet::default() };
+        // The server would send each resident page of the prelude that the request does not declare.
+        let known_pages = (detail == Detail::Complete).then(|| state.list_resident_pages());
+        let known_pages = known_pages.as_ref().unwrap_or(miss.touched);
         let (mut prefetch, transfer) =
-            state.start_query_fetch(self.snapshot, miss.index, script, miss.touched, arriving);
-        // The server counts compressed bytes.
-        let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
-        prefetch.byte_limit = Some(byte_limit as u32);
+            state.start_query_fetch(self.snapshot, Some(miss.index), known_pages, arriving);
+        (prefetch.prelude, prefetch.scripts) = (prelude, vec![script]);
+        prefetch.byte_limit = Some(query.byte_limit.min(get_query_byte_limit(state) as u32));
         prefetch.accepts_rows = miss.accepts_rows && is_script_whole;
         let volume_bytes =
             u64::from(self.snapshot.page_count) * self.snapshot.page_size.as_usize() as u64;
@@ -255,11 +341,6 @@ impl<S> FetchPlanner<S> {
             prefetch.predicted_script_count = prefetch.scripts.len() as u16 - 1;
         }
         prefetch.pinned_script_count = miss.is_pinned.into();
-        // A long outbox is not uploaded for the sake of a prefetch.
-        if miss.prelude_count > 0 {
-            let prelude = state.collect_prelude(None).into_iter().flatten();
-            prefetch.prelude = prelude.take(miss.prelude_count).map(|it| it.1.to_wire()).collect();
-        }
         let fetch = Fetch::start(self.snapshot, (prefetch, transfer), false, start_call);
         Some(Fetch { omits_arriving_pages, ..fetch })
     }
@@ -283,4 +364,9 @@ impl<S> FetchPlanner<S> {
 /// Returns the most bytes to fetch ahead, so that they are not evicted before they are read.
 fn get_read_ahead_bytes(state: &ReplicaState) -> usize {
     usize::try_from(state.cache.get_byte_limit() / 4).unwrap_or(usize::MAX)
+}
+
+/// Returns the highest limit on the reply to a script. The server counts compressed bytes.
+fn get_query_byte_limit(state: &ReplicaState) -> usize {
+    (get_read_ahead_bytes(state) / 2).clamp(1, u32::MAX as usize)
 }

@@ -56,7 +56,7 @@ pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode};
 pub use failed_writes::{FailedWrite, is_rowid_known};
 pub use fetch::{
     Fetch, FetchPlanner, MAX_QUERY_PARAMETER_BYTES, MAX_REPLIES_PER_MISS, Miss, ReadAhead,
-    ReadPredictor, StartCall, create_prefetch_script, shorten_script, shorten_statement,
+    ReadPredictor, StartCall, Upcoming, create_prefetch_script, shorten_script, shorten_statement,
 };
 pub use lazypage_core::wire::derive_retry_id;
 pub use memory_store::MemoryStore;

@@ -6,7 +6,6 @@
 use lazypage_core::{
     Lsn, PageContent, PageSet, Result, bail,
     limits::{MAX_HELD_GROUPS, MAX_HELD_PAGES},
-    script::Script,
     wire::{FetchedPage, Frame, HeldPages, Prefetch, SnapshotInfo},
 };
 
@@ -76,19 +75,18 @@ impl ReplicaState {
         (Prefetch { held, pages, ..Prefetch::default() }, transfer)
     }
 
-    /// Prepares to fetch the page `index` and whatever else `script` touches at `snapshot`.
-    /// `touched` are pages that the script is known to use. The reply omits `arriving`, which an
-    /// earlier reply brings.
+    /// Prepares to fetch the page `index` at `snapshot`, and those of the scripts that the caller adds.
+    /// `touched` are pages that the scripts may use. The reply omits `arriving`, which an earlier reply
+    /// brings.
     pub fn start_query_fetch(
         &mut self,
         snapshot: SnapshotInfo,
-        index: u32,
-        script: Script,
+        index: Option<u32>,
         touched: &PageSet,
         arriving: &PageSet,
     ) -> (Prefetch, PageTransfer) {
         let mut candidates = self.list_pages_to_declare();
-        candidates.extend(touched.iter().take((MAX_HELD_PAGES / 2) as usize).chain([index]));
+        candidates.extend(touched.iter().take((MAX_HELD_PAGES / 2) as usize).chain(index));
         *candidates -= &**arriving;
         let lsn = snapshot.id.lsn;
         let mut held = self.declare_held_pages(&candidates, lsn);
@@ -98,8 +96,13 @@ impl ReplicaState {
             held.push(HeldPages { lsn, pages: (&*current.pages | &**arriving).into() });
         }
         let transfer = PageTransfer { snapshot: Some(snapshot), ..self.start_transfer(&held) };
-        let pages = PageSet::from_iter([index]);
-        (Prefetch { held, pages, scripts: vec![script], ..Prefetch::default() }, transfer)
+        let pages = PageSet::from_iter(index);
+        (Prefetch { held, pages, ..Prefetch::default() }, transfer)
+    }
+
+    /// Returns as many of the resident pages as a request can declare.
+    pub(crate) fn list_resident_pages(&self) -> PageSet {
+        self.cache.list_extendable((MAX_HELD_PAGES / 2) as usize)
     }
 
     /// Groups the resident ones of `pages` for a request at `lsn`. The oldest groups above

@@ -63,6 +63,7 @@ unsafe extern "C" {
         visit_row: unsafe extern "C" fn(*mut c_void, *const u8, u32, u32),
     ) -> c_int;
     fn lazypage_sqlite3_expire_full_text_options(db: *mut ffi::sqlite3);
+    fn lazypage_sqlite3_allow_stubs(db: *mut ffi::sqlite3, is_allowed: c_int);
     fn lazypage_sqlite3_set_key_checks(db: *mut ffi::sqlite3, is_enabled: c_int);
     fn lazypage_sqlite3_set_cookie_offset(db: *mut ffi::sqlite3, offset: u32);
     fn lazypage_sqlite3_visit_default(
@@ -144,6 +145,13 @@ impl Handle {
         self.callbacks.authorizer.borrow_mut().has_unknown_pages = has_unknown_pages;
         // SAFETY: the connection is open.
         unsafe { lazypage_sqlite3_set_key_checks(self.raw, has_unknown_pages.into()) }
+    }
+
+    /// Sets whether the next transaction gets stubs for unknown functions and collations. Its results
+    /// are then meaningless, but it reads the pages that it would read with them.
+    pub fn allow_stubs(&self, is_allowed: bool) {
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_allow_stubs(self.raw, is_allowed.into()) }
     }
 
     /// Sets what the VFS adds to the schema cookie, which `PRAGMA schema_version` subtracts.

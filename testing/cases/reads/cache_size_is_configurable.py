@@ -3,9 +3,17 @@ Expected: only the larger cache keeps the table. A second connection cannot stat
 Fault: the DB-API, SQLAlchemy and the extension have no such setting.
 """
 
-import lazypage
 import sqlalchemy
-from support import Cluster, build_visits, capture_error, check_result, connect_extension, exit_with_status
+
+import lazypage
+from support import (
+    Cluster,
+    build_visits,
+    capture_error,
+    check_result,
+    connect_extension,
+    exit_with_status,
+)
 from support.connectors import call_function
 
 TABLE_PAGE_COUNT = 2_000
@@ -39,7 +47,11 @@ for connect in (connect_dbapi, connect_sqlalchemy, connect_with_uri):
         connection = connect(directory, cache_bytes)
         assert connection.execute(SCAN).fetchall() == [(400 * 20_000,)]
         page_count = count_resident_pages(connection)
-        is_expected = page_count > TABLE_PAGE_COUNT if cache_bytes > 8 << 20 else page_count <= cache_bytes // 4096
+        is_expected = (
+            page_count > TABLE_PAGE_COUNT
+            if cache_bytes > 8 << 20
+            else page_count <= cache_bytes // 4096
+        )
         check_result(name, is_expected, page_count)
         if connect is not connect_sqlalchemy:
             connect(directory, cache_bytes).close()

@@ -4,7 +4,7 @@ import functools
 import itertools
 import sqlite3
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, Sequence, Set
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
 from .errors import Error, ProgrammingError, build_error
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 Parameters: TypeAlias = Sequence[object] | Mapping[str, object]
 RowFactory: TypeAlias = Callable[[Any, tuple[Any, ...]], Any]
 ColumnDescription: TypeAlias = tuple[str, None, None, None, None, None, None]
+
+_MAX_LOOKAHEAD_ROW_COUNT = 8192
 
 
 class Cursor:
@@ -44,8 +46,13 @@ class Cursor:
     def executemany(self, sql: str, parameter_rows: Iterable[Parameters]) -> Self:
         self._reset_result()
         total_row_count = 0
-        for parameters in parameter_rows:
-            self._run_statement(sql, parameters)
+        for next_index, parameters in enumerate(parameter_rows, 1):
+            needs_lookahead = self._run_statement(sql, parameters)
+            # Reading an iterator ahead would consume rows that follow a failing one.
+            if needs_lookahead and isinstance(parameter_rows, Sequence | Set | MappingView):
+                end_index = next_index + _MAX_LOOKAHEAD_ROW_COUNT
+                upcoming_rows = itertools.islice(parameter_rows, next_index, end_index)
+                self.connection._native.prefetch_rows(sql, upcoming_rows)
             total_row_count = -1 if self.rowcount < 0 else total_row_count + self.rowcount
         self.rowcount = total_row_count
         return self
@@ -92,7 +99,8 @@ class Cursor:
         self._columns, self._rows, self.rowcount = [], iter(()), -1
         self._fetch_error = None
 
-    def _run_statement(self, sql: str, parameters: Parameters) -> None:
+    def _run_statement(self, sql: str, parameters: Parameters) -> bool:
+        """Returns whether it is worth fetching the pages of the next statements."""
         self._reset_result()
         connection = self.connection
         result = connection._native.execute(sql, parameters)
@@ -106,6 +114,7 @@ class Cursor:
             connection._inserting_cursor = weakref.ref(self)
         if connection.detect_types or connection.text_factory is not str or not result.is_utf8:
             self._add_decoders(result.declared_types)
+        return result.needs_lookahead
 
     def _add_decoders(self, declared_types: list[str | None]) -> None:
         detect_types, text_factory = self.connection.detect_types, self.connection.text_factory

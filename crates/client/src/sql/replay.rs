@@ -13,7 +13,7 @@ use lazypage_core::{
     script::{ReadToken, RowidSource, Script, ScriptAccesses, TableEffects},
 };
 use lazypage_executor::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
-use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
+use lazypage_replica::{OutboxEntry, ReplicaState, Upcoming, WriteMode};
 
 use super::session::Session;
 use crate::{
@@ -188,8 +188,13 @@ impl Engine {
             while !batch.is_empty() {
                 let has_unrecorded =
                     batch.iter().any(|(entry, _)| entry.is_queued() && !entry.is_recorded);
-                for (entry, script) in batch {
-                    session.replay_entry(&entry, script, purpose)?;
+                for (index, (entry, script)) in batch.iter().enumerate() {
+                    session.replay_entry(entry, script.clone(), purpose)?;
+                    if session.get_reader().planner.needs_lookahead() {
+                        let upcoming = batch[index + 1..].iter();
+                        let mut scripts = upcoming.filter_map(|(_, script)| script.as_deref());
+                        session.get_reader().prefetch_upcoming(Upcoming::Writes(&mut scripts));
+                    }
                 }
                 if has_unrecorded && purpose != Purpose::Record {
                     self.lock().state.sync_shown_marks();

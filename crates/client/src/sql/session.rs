@@ -222,23 +222,19 @@ impl Session {
 
     /// Adds `script`, and the pages read since the last call, to the working set.
     pub fn add_to_working_set(&mut self, script: &Script, is_write: bool) {
-        let definitions = self.get_connection().get_source().definitions.clone();
-        let uses_definition = |statement: &Statement| {
-            definitions.as_ref().is_some_and(|it| it.find_use(&statement.sql).is_some())
-        };
         let reader = self.get_reader();
         let touched = std::mem::take(&mut reader.touched);
         if touched.len() > MAX_LEARNED_PAGE_COUNT {
             return;
         }
-        let script = (!script.statements.iter().any(uses_definition)).then(|| match is_write {
+        let script = match is_write {
             true => normalize_script(&shorten_script(script, MAX_LEARNED_PARAMETER_BYTES)),
             false => normalize_script(script),
-        });
+        };
         let mut shared = reader.engine.lock();
         let working_set = shared.state.get_cache().get_working_set();
         working_set.learn_pages(&touched, false);
-        script.into_iter().for_each(|script| working_set.add_script(script, is_write));
+        working_set.add_script(script, is_write);
     }
 }
 

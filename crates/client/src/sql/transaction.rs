@@ -5,7 +5,10 @@ use std::sync::Arc;
 use lazypage_core::{
     Digest, Error, Result, bail, count_message_bytes,
     limits::MAX_SCRIPT_BYTES,
-    script::{ReadToken, Rows, Script, Setting, Statement, Value},
+    script::{
+        ReadToken, Rows, Script, Setting, Statement, Value,
+        tokens::{Token, tokenize},
+    },
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
 use lazypage_executor::{RunOptions, StatementOutput, may_write};
@@ -25,11 +28,16 @@ use super::{
 use crate::{
     PendingWrite, Replica, TransactionBoundaries, ViewInfo, WriteOptions, WriteResult,
     engine::WriterGuard,
-    reader::{MAX_QUERY_PARAMETER_BYTES, shorten_statement},
+    reader::{MAX_QUERY_PARAMETER_BYTES, PageReader, shorten_statement},
 };
 
-/// A miss sends at most this many earlier statements, so that the server's run matches.
-const MAX_PREFETCHED_STATEMENT_COUNT: usize = 32;
+/// Returns whether `statement` can change what the later statements of its transaction read.
+fn affects_later_statements(Statement { sql, bind, .. }: &Statement) -> bool {
+    let is_savepoint_control = |verb: Token| {
+        ["SAVEPOINT", "RELEASE", "ROLLBACK"].iter().any(|keyword| verb.is_keyword(keyword))
+    };
+    !bind.is_empty() || may_write(sql) || tokenize(sql).next().is_some_and(is_savepoint_control)
+}
 
 /// Returns the digest of `script`, after the statements that have `earlier_digest`.
 fn chain_digest(earlier_digest: Option<Digest>, script: &Script) -> Digest {
@@ -54,7 +62,7 @@ struct OpenTransaction {
 
 impl OpenTransaction {
     fn begin(mut session: Session, script: Script, options: RunOptions) -> Result<Self> {
-        session.get_reader().set_query(Arc::new(script.clone()));
+        session.get_reader().planner.begin_transaction(Arc::new(script.clone()));
         let result = session.get_connection().begin_transaction(&script, &options);
         result.map_err(|error| session.get_reader().explain_miss(error))?;
         Ok(Self { session, script, boundaries: TransactionBoundaries::default() })
@@ -82,24 +90,13 @@ impl OpenTransaction {
         let mut statement = statement.clone();
         statement.named_parameters.extend_from_slice(named);
         super::session::refuse_data_version(&statement)?;
-        let earlier = &self.script.statements;
-        let is_needed = |earlier: &&Statement| !earlier.bind.is_empty() || may_write(&earlier.sql);
-        let is_short = earlier.len() <= MAX_PREFETCHED_STATEMENT_COUNT;
-        let earlier = earlier.iter().take_while(|_| is_short).filter(is_needed);
-        let statements = earlier.chain([&statement]);
-        let query = Script {
-            statements: statements
-                .map(|it| shorten_statement(it, MAX_QUERY_PARAMETER_BYTES))
-                .collect(),
-            time_ms: self.script.time_ms,
-            seed: self.script.seed,
-            settings: self.script.settings,
-            ..Script::default()
-        };
-        self.session.get_reader().set_query(Arc::new(query));
+        self.session.get_reader().planner.set_statement(&statement);
         let result = self.session.get_connection().execute_statement(&statement, &[]);
         let output = result.map_err(|error| self.session.get_reader().explain_miss(error))?;
         self.boundaries.push_control_statement(&statement.sql);
+        if affects_later_statements(&statement) {
+            self.session.get_reader().planner.add_earlier_statement(&statement);
+        }
         self.script.statements.push(statement);
         Ok(output)
     }
@@ -190,6 +187,10 @@ impl Replica {
 }
 
 impl ReadTransaction {
+    pub(crate) fn get_reader(&mut self) -> &mut PageReader {
+        self.0.session.get_reader()
+    }
+
     /// Runs one read-only statement.
     pub fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<Rows> {
         self.run_statement(&create_statement(sql, parameters), &[])
@@ -234,6 +235,10 @@ impl ReadTransaction {
 }
 
 impl WriteTransaction {
+    pub(crate) fn get_reader(&mut self) -> &mut PageReader {
+        self.open.session.get_reader()
+    }
+
     /// Runs one statement, and returns its rows.
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<Rows> {
         self.run_statement(&create_statement(sql, parameters), &[])

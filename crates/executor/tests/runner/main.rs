@@ -21,6 +21,7 @@ mod schema_changes;
 mod sequential;
 mod settings;
 mod statement_cache;
+mod stubs;
 mod support;
 mod tenants;
 mod write_set;

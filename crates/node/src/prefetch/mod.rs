@@ -134,6 +134,7 @@ async fn trace_scripts(
         options.discard_changes = index.is_some();
         options.mode = if index.is_some() { RunMode::Plain } else { RunMode::Replay };
         session.set_pinned(index.is_some_and(|index| index < pinned_count));
+        options.allows_stubs = index.is_some_and(|index| index >= pinned_count);
         let run = async {
             if accepts_rows
                 && position == 0

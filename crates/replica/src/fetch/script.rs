@@ -4,13 +4,24 @@ use lazypage_core::script::{Script, Statement, Value};
 
 /// A longer parameter is cut for a prefetch. Its start says which pages it needs.
 pub const MAX_QUERY_PARAMETER_BYTES: usize = 1 << 10;
-/// The pages of a larger script are fetched by index.
-const MAX_QUERY_BYTES: usize = 256 << 10;
+/// The same limit for a complete request (`query.rs`).
+pub(super) const MAX_COMPLETE_PARAMETER_BYTES: usize = 1 << 20;
+/// A larger script is sent only in a complete request.
+pub(super) const MAX_QUERY_BYTES: usize = 256 << 10;
 
 /// Returns what the server runs to find the pages of `script`, unless that is too large to send.
 pub fn create_prefetch_script(script: &Script) -> Option<Script> {
     let script = shorten_script(script, MAX_QUERY_PARAMETER_BYTES);
     (lazypage_core::count_message_bytes(&script) <= MAX_QUERY_BYTES).then_some(script)
+}
+
+/// Returns whether one of `values` exceeds [`MAX_QUERY_PARAMETER_BYTES`].
+pub(super) fn has_longer_parameter<'a>(mut values: impl Iterator<Item = &'a Value>) -> bool {
+    values.any(|value| match value {
+        Value::Text(text) => text.len() > MAX_QUERY_PARAMETER_BYTES,
+        Value::Blob(bytes) | Value::NonUtf8Text(bytes) => bytes.len() > MAX_QUERY_PARAMETER_BYTES,
+        _ => false,
+    })
 }
 
 fn shorten_value(value: &Value, byte_limit: usize) -> Value {

@@ -59,8 +59,7 @@ fn fetch_of_pages_that_changed_in_many_syncs_stays_within_the_group_limit() {
     }
     let (snapshot, pages) = (create_snapshot(5000), PageSet::from_iter(indexes.clone()));
     let (by_index, _) = state.start_page_fetch(snapshot, indexes);
-    let (by_query, _) =
-        state.start_query_fetch(snapshot, 0, Default::default(), &pages, &PageSet::default());
+    let (by_query, _) = state.start_query_fetch(snapshot, Some(0), &pages, &PageSet::default());
     assert_eq!([by_index.held.len(), by_query.held.len()], [MAX_HELD_GROUPS; 2]);
     assert_eq!(by_index.pages, pages);
 }
