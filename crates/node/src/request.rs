@@ -196,3 +196,42 @@ pub fn check_script_size(script: &Script) -> Result<()> {
     let byte_count = count_message_bytes(script);
     check_limit("the script size in bytes", byte_count, MAX_SCRIPT_BYTES)
 }
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::{ErrorKind, wire::SyncRequest};
+
+    use super::*;
+    use crate::memory::MemoryBudget;
+
+    fn defer_prefetch(prefetch: Prefetch) -> Prefetch {
+        let sync = Some(SyncRequest { prefetch, only_if_refused: true, ..SyncRequest::default() });
+        let operation = Operation::Exchange(Exchange { sync, ..Exchange::default() });
+        let mut request = Request::Volume { volume: Default::default(), operation };
+        // A request that is sent again is converted again.
+        request.defer_conditional_prefetch();
+        request.defer_conditional_prefetch();
+        let Request::Volume { operation: Operation::Exchange(exchange), .. } = request else {
+            unreachable!("the operation is unchanged")
+        };
+        exchange.sync.unwrap().prefetch
+    }
+
+    #[test]
+    fn deferred_prefetch_is_restored_checked_and_charged() {
+        let memory = MemoryBudget::new(64 << 20).create_reservation(1);
+        let create_prefetch = |script_count| Prefetch {
+            scripts: vec![Script { time_ms: 1, ..Script::default() }; script_count],
+            ..Prefetch::default()
+        };
+        let deferred = defer_prefetch(create_prefetch(3));
+        assert!(deferred.scripts.is_empty());
+        assert_eq!(load_prefetch(deferred, &memory).unwrap(), create_prefetch(3));
+        assert!(memory.get_bytes() >= 3 * size_of::<Script>());
+
+        let oversized = defer_prefetch(create_prefetch(MAX_SCRIPTS_PER_REQUEST + 1));
+        assert_eq!(load_prefetch(oversized, &memory).unwrap_err().kind, ErrorKind::LimitExceeded);
+        let malformed = Prefetch { deferred: vec![0xff].into(), ..Prefetch::default() };
+        assert_eq!(load_prefetch(malformed, &memory).unwrap_err().kind, ErrorKind::InvalidArgument);
+    }
+}
