@@ -345,7 +345,6 @@ impl Engine {
         let Environment { inbox, now, .. } = &self.environment;
         self.demanding_groups.extend(inbox.take_demanding_groups());
         self.pacer.is_busy = inbox.is_busy.load(Ordering::Relaxed);
-        self.pacer.record_distant_requests(inbox.distant_request_count.swap(0, Ordering::Relaxed));
         let full_batch_size = self.pacer.get_full_batch_size();
         inbox.full_batch_size.store(full_batch_size, Ordering::Relaxed);
         let mut demand = Demand::None;

@@ -132,12 +132,6 @@ impl Host {
         self.0.shared.inbox.is_busy.store(is_busy, Ordering::Relaxed);
     }
 
-    /// Counts a request whose client's round trip is much longer than the wait for an entry. If nearly all
-    /// commands come from such requests, they wait up to 32 ms for their entry instead of 16 ms.
-    pub fn record_distant_request(&self) {
-        self.0.shared.inbox.distant_request_count.fetch_add(1, Ordering::Relaxed);
-    }
-
     /// Returns the counters of the write-ahead log.
     pub fn get_sync_statistics(&self) -> SyncStatistics {
         self.0.shared.wal.get_statistics()

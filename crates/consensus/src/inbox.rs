@@ -1,6 +1,6 @@
 //! The driver's input from other threads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -46,8 +46,6 @@ pub(crate) struct Inbox {
     state: Mutex<State>,
     pub wakeup: Notify,
     pub is_busy: AtomicBool,
-    /// Counts since the driver's latest step.
-    pub distant_request_count: AtomicU64,
     pub is_releasing_leadership: AtomicBool,
     /// The number of commands that fill an entry. The driver sets it.
     pub full_batch_size: AtomicUsize,

@@ -24,10 +24,6 @@ const COMMANDS_PER_PERIOD_MS: u64 = 4;
 /// The fewest commands for which a hot group does not wait for the period.
 const FULL_BATCH_COMMANDS: usize = 8;
 
-/// The period is doubled if a window has at least this many requests of distant clients for every ten
-/// commands. Those clients hardly notice the wait, whereas it would halve the rate of nearby writers.
-const DISTANT_REQUESTS_PER_TEN_COMMANDS: u64 = 9;
-
 /// The shortest period with which a node shares rounds with its peers.
 const MIN_SHARED_PERIOD_MS: u64 = 8;
 /// How long the fsync of a round waits for the peers' entries.
@@ -44,7 +40,6 @@ pub(crate) struct Pacer {
     window_start: Instant,
     active_groups: BTreeSet<GroupId>,
     command_count: u64,
-    distant_request_count: u64,
     /// The result of the previous window.
     period_ms: u64,
 }
@@ -59,7 +54,6 @@ impl Pacer {
             window_start: now,
             active_groups: BTreeSet::new(),
             command_count: 0,
-            distant_request_count: 0,
             period_ms: 0,
         }
     }
@@ -71,11 +65,8 @@ impl Pacer {
         }
         let group_count = std::mem::take(&mut self.active_groups).len() as u64;
         let command_count = std::mem::take(&mut self.command_count);
-        let is_distant = std::mem::take(&mut self.distant_request_count) * 10
-            >= command_count * DISTANT_REQUESTS_PER_TEN_COMMANDS;
         let factor = match group_count {
             5.. if self.is_busy => 4,
-            5.. if is_distant => 2,
             2.. if self.is_busy => 2,
             _ => 1,
         };
@@ -135,10 +126,6 @@ impl Pacer {
         }
     }
 
-    pub fn record_distant_requests(&mut self, request_count: u64) {
-        self.distant_request_count += request_count;
-    }
-
     pub fn record_submission(&mut self, group_id: GroupId, command_count: usize) {
         self.active_groups.extend((command_count > 0).then_some(group_id));
         self.command_count += command_count as u64;
@@ -192,18 +179,6 @@ mod tests {
             assert_eq!(pacer.get_sync_time(round_time), None);
         }
         assert_eq!(pacer.get_round_time(get_time(500), false), get_time(500));
-    }
-
-    #[test]
-    fn period_doubles_only_while_nearly_all_commands_are_of_distant_clients() {
-        let mut now = Instant::now();
-        let mut pacer = Pacer::new(now);
-        for (distant_request_count, expected_ms) in [(100, 32), (80, 16), (90, 32), (0, 16)] {
-            (0..10).for_each(|group_id| pacer.record_submission(group_id, 10));
-            pacer.record_distant_requests(distant_request_count);
-            now += WINDOW;
-            assert_eq!(pacer.get_period(now, false), Some(Duration::from_millis(expected_ms)));
-        }
     }
 
     #[test]

@@ -45,8 +45,6 @@ const FORWARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A follower that has not heard from its leader for this long serves no read, because it may be
 /// cut off and miss a revocation.
 const FOLLOWER_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
-/// From this round-trip time on, a longer period of the log adds at most 5% to a request's mean latency.
-const MIN_DISTANT_RTT: Duration = Duration::from_millis(160);
 /// Larger requests use their own connection, so that they do not delay small ones.
 const MAX_URGENT_REQUEST_BYTES: usize = 64 << 10;
 
@@ -89,9 +87,6 @@ impl RequestHandler for Node {
         sink: FrameSink,
     ) {
         let _in_flight = self.track_request();
-        if context.rtt.is_some_and(|rtt| rtt >= MIN_DISTANT_RTT) {
-            self.topology.local.host.record_distant_request();
-        }
         let result = async {
             let request = authorize_request(self, request, context.is_first_request)?;
             wait_for_revocations(self, &request).await?;
