@@ -30,8 +30,10 @@ use crate::{ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, Statemen
 mod device;
 mod overlay;
 mod schema_loading;
+mod speculation;
 
 pub use device::may_change_schema;
+pub use speculation::MAX_SPECULATIVE_MISS_COUNT;
 
 /// For [`RunOptions::is_bounded`]. Unlike CPU time, it is the same on a slow device.
 const MAX_BOUNDED_INSTRUCTION_COUNT: u64 = 400_000_000;
@@ -131,6 +133,9 @@ impl<S: PageSource + 'static> Connection<S> {
     pub fn run_script(&mut self, script: &Script, options: &RunOptions) -> Result<Execution> {
         use ConflictKind::{ReadTokenChanged, ResultChanged, RowsChanged};
         self.check_no_transaction()?;
+        if options.is_speculative {
+            return Err(self.run_speculatively(script, options));
+        }
         let lacks_rows =
             |it: &Conflict| matches!(it.kind, ResultChanged | RowsChanged | ReadTokenChanged);
         let mut kept_rowids = KeptRowids::new();

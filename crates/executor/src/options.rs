@@ -161,6 +161,9 @@ pub struct RunOptions {
     pub sandbox: Option<Sandbox>,
     /// With `discard_rows` and `discard_changes`: replaces unknown functions and collations by stubs.
     pub allows_stubs: bool,
+    /// Only requests the script's pages from the source, and continues after `NotResident`. The run
+    /// changes nothing, and always fails with `Unsupported`.
+    pub is_speculative: bool,
 }
 
 impl From<RunMode> for RunOptions {

@@ -25,6 +25,7 @@ use crate::{Execution, RunMode, RunOptions, Sandbox};
 mod orphans;
 mod policy;
 mod settings;
+mod speculation;
 mod statement;
 
 /// A recording lists and sorts a key for each reserved block, outside SQLite's limits.

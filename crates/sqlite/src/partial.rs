@@ -1,4 +1,4 @@
-//! The Rust side of `patches/partial_keys.c` and `patches/partial_vdbe.c`.
+//! The Rust side of `patches/partial_keys.c`, `patches/partial_vdbe.c` and `patches/speculation.c`.
 
 use std::ffi::c_int;
 
@@ -12,6 +12,7 @@ unsafe extern "C" {
     fn lazypage_forget_written_trees(db: *mut ffi::sqlite3, sql: *const u8, length: c_int)
     -> c_int;
     fn lazypage_sqlite3_skip_missing_pages(db: *mut ffi::sqlite3, is_enabled: c_int);
+    fn lazypage_sqlite3_set_speculative(db: *mut ffi::sqlite3, is_speculative: c_int);
     fn lazypage_sqlite3_has_assumptions(db: *mut ffi::sqlite3, root_page: u32) -> c_int;
 }
 
@@ -38,6 +39,16 @@ impl Handle {
         let result = operation();
         // SAFETY: the connection is open.
         unsafe { lazypage_sqlite3_skip_missing_pages(self.raw, 0) };
+        result
+    }
+
+    /// Calls `operation`, whose statements write nothing and continue after a missing page.
+    pub fn run_speculatively<T>(&self, operation: impl FnOnce() -> T) -> T {
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_set_speculative(self.raw, 1) };
+        let result = operation();
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_set_speculative(self.raw, 0) };
         result
     }
 

@@ -10,6 +10,8 @@ use lazypage_vfs::{
     ContentVersion, DirtyPages, PageSource, PageStamp, SourceSnapshot, with_environment,
 };
 
+use super::speculation::MissBudget;
+
 struct Layer {
     pages: DirtyPages,
     version: ContentVersion,
@@ -22,6 +24,8 @@ pub struct LayeredSource<S> {
     pub max_trace_length: u64,
     /// Set during a bounded transaction outside the sandbox.
     pub read_timer: Option<PageReadTimer>,
+    /// Set during a speculative run.
+    pub miss_budget: Option<MissBudget>,
     /// The source's snapshot in the current or the last script.
     base: Option<SourceSnapshot>,
     is_base_held: bool,
@@ -41,6 +45,7 @@ impl<S: PageSource> LayeredSource<S> {
             trace,
             max_trace_length,
             read_timer,
+            miss_budget: None,
             base,
             is_base_held,
             kept,
@@ -129,6 +134,9 @@ impl<S: PageSource> PageSource for LayeredSource<S> {
         if let Some(trace) = self.trace.as_mut().filter(|trace| !trace.contains(index)) {
             check_limit("the traced page count", trace.len() + 1, self.max_trace_length)?;
             trace.insert(index);
+        }
+        if let Some(budget) = &mut self.miss_budget {
+            return budget.read_page(index, || self.source.read_page(index, page));
         }
         match &self.read_timer {
             Some(timer) => timer.measure_read(|| self.source.read_page(index, page)),

@@ -122,8 +122,6 @@ impl Transaction {
         {
             session.load_sequential_names()?;
         }
-        let seed_index =
-            statement.origin.as_ref().map_or(self.statement_count as i64, |it| it.seed_index);
         Ok(Step {
             statement,
             prepared,
@@ -132,8 +130,14 @@ impl Transaction {
             computes_digests,
             keeps_samples: expected.is_none_or(|it| it.is_partial) || self.explains_conflicts,
             schema,
-            seed: ValueRef::Integer(seed_index).compute_hash(self.seed),
+            seed: self.compute_seed(statement),
         })
+    }
+
+    /// Returns the seed of the random numbers of `statement`, which is the next one.
+    pub(super) fn compute_seed(&self, statement: &Statement) -> u64 {
+        let seed_index = statement.origin.as_ref().map(|origin| origin.seed_index);
+        ValueRef::Integer(seed_index.unwrap_or(self.statement_count as i64)).compute_hash(self.seed)
     }
 
     /// Drops what the statement has made obsolete, whether or not it succeeded.

@@ -20,6 +20,7 @@ mod sandbox;
 mod schema_changes;
 mod sequential;
 mod settings;
+mod speculation;
 mod statement_cache;
 mod stubs;
 mod support;
