@@ -139,8 +139,9 @@ async fn write_layer(
         statistics,
     };
     let mut writer = LayerWriter::new(sink, header);
+    let mut outcome_entries = Vec::with_capacity(outcomes.len());
     for record in &records {
-        writer.add_record(record).await?;
+        outcome_entries.extend(writer.add_record(record).await?);
     }
     let mut keys = KeyIndex::default();
     for outcome in outcomes {
@@ -160,6 +161,10 @@ async fn write_layer(
             }
             end = start;
         }
+    }
+    outcome_entries.sort_unstable();
+    for entry in outcome_entries {
+        writer.add_outcome_entry(entry).await?;
     }
     writer.finish_layer().await.map(Some)
 }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use lazypage_core::format::Required;
 use lazypage_core::{Digest, Lsn, PageIndex, PageSize};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,10 @@ pub struct Layer {
     /// Each extent with its offset in the layer.
     pub(crate) extents: Arc<[(u64, Extent)]>,
     pub(crate) statistics: LayerStatistics,
+    /// The top node of the outcome index. A layer without records has none. Neither has one of release
+    /// 0.3.0 or earlier, whose root has filters instead.
+    #[serde(with = "Required::<68>")]
+    pub(crate) outcome_index: Option<BlobRange>,
 }
 
 /// What the planner needs to estimate garbage, and readers to skip a layer, without opening it.
@@ -115,8 +120,13 @@ impl Layer {
         })
     }
 
+    /// Logs of every release have these digests, so the hashed fields never change.
     pub(crate) fn compute_fingerprint(&self) -> Digest {
-        Digest::hash_bytes(&crate::format::encode_value(self))
+        let extents = Vec::from_iter(self.extents.iter().map(|(start, extent)| {
+            (start, extent.object, extent.object_length, extent.offset, extent.length)
+        }));
+        let fields = (self.first_lsn, self.last_lsn, self.page_size, self.root, extents, self.statistics);
+        Digest::hash_bytes(&crate::format::encode_value(&fields))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use lazypage_core::format::Required;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,32 @@ impl<F: Fn() -> ObjectId + Send + Sync> ObjectNamer for F {
     }
 }
 
+/// The XXH3-128 of a whole object. It is all zeros for an object of release 0.3.0 or earlier.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ContentHash(pub(crate) [u8; 16]);
+
+/// An object with its content. After a restore of the whole cluster, one name can have other content.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StoredObject {
+    pub id: ObjectId,
+    pub length: u64,
+    pub content_hash: ContentHash,
+}
+
+impl StoredObject {
+    /// Describes the object `id` that has `content`.
+    pub fn from_content(id: ObjectId, content: &[u8]) -> Self {
+        let content_hash = ContentHash(xxhash_rust::xxh3::xxh3_128(content).to_be_bytes());
+        Self { id, length: content.len() as u64, content_hash }
+    }
+
+    /// Returns the extent of the whole object.
+    pub fn to_extent(self) -> Extent {
+        let Self { id: object, length, content_hash } = self;
+        Extent { object, object_length: length, offset: 0, length, content_hash }
+    }
+}
+
 /// A byte range of an object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
@@ -63,9 +90,17 @@ pub struct Extent {
     pub object_length: u64,
     pub offset: u64,
     pub length: u64,
+    /// That of the whole object.
+    #[serde(with = "Required::<68>")]
+    pub content_hash: ContentHash,
 }
 
 impl Extent {
+    /// Returns the object that the extent is part of.
+    pub fn get_stored_object(&self) -> StoredObject {
+        StoredObject { id: self.object, length: self.object_length, content_hash: self.content_hash }
+    }
+
     /// Returns the offset of the first byte after the extent.
     pub fn get_end(&self) -> u64 {
         self.offset + self.length

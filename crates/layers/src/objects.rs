@@ -33,9 +33,8 @@ impl LayerStore {
         content: Bytes,
         namer: &dyn ObjectNamer,
     ) -> Result<Extent> {
-        let (object, length) = (namer.allocate_object_id(), content.len() as u64);
-        self.blocks.write_object(object, content, UploadPriority::Normal).await?;
-        Ok(Extent { object, object_length: length, offset: 0, length })
+        let id = namer.allocate_object_id();
+        Ok(self.blocks.write_object(id, content, UploadPriority::Normal).await?.to_extent())
     }
 
     /// Returns the unverified bytes of each extent.

@@ -1,16 +1,18 @@
 //! Keeps the metadata that commits and syncs read in memory, so that they need no object storage.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::cache::decoded::{DecodedCache, DecodedKey};
 use crate::format::index::IndexBlock;
+use crate::format::outcomes::OutcomeNode;
 use crate::format::records::{OutcomeFilter, RecordBlock};
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata};
 use crate::{Layer, LayerStore, Manifest, Result};
 
 /// The limit for one volume, apart from its roots.
-const MAX_VOLUME_BYTES: usize = 128 << 10;
+const MAX_VOLUME_BYTES: usize = 192 << 10;
 
 /// The pinned metadata of one manifest. Dropping it allows its eviction.
 pub struct MetadataPin {
@@ -28,7 +30,7 @@ impl Drop for MetadataPin {
 
 impl LayerStore {
     /// Loads and pins the roots of `manifest`. Then, newest first and within the limits of the volume
-    /// and the node, it pins the outcome filters, and the records and indexes.
+    /// and the node, it pins the outcome indexes, and the records and indexes.
     pub async fn pin_metadata(&self, manifest: &Manifest, is_leader: bool) -> Result<MetadataPin> {
         let mut pin = MetadataPin {
             cache: self.decoded.clone(),
@@ -44,6 +46,12 @@ impl LayerStore {
         }
         pin.remaining_bytes = pin.remaining_bytes.min(MAX_VOLUME_BYTES);
         for (layer, root) in &layers {
+            let mut nodes = VecDeque::from_iter(layer.outcome_index);
+            while let Some(blob) = nodes.pop_front()
+                && let Some(node) = self.pin_blob::<OutcomeNode>(&mut pin, layer, blob).await?
+            {
+                nodes.extend(node.iter_entries().filter(|_| node.height > 0).map(|entry| entry.blob));
+            }
             for filter in root.filters.iter().rev() {
                 self.pin_blob::<OutcomeFilter>(&mut pin, layer, *filter).await?;
             }

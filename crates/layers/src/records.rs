@@ -1,14 +1,12 @@
-//! Lookups in the commit log and the outcome records.
+//! Lookups in the commit log.
 
 use std::sync::Arc;
 
 use lazypage_core::wire::CommitInfo;
-use lazypage_core::{Lsn, Outcome, OutcomeRecord, TransactionId};
+use lazypage_core::{Lsn, Outcome, OutcomeRecord};
 
-use crate::format::records::{
-    BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlock, RecordBlockEntry,
-};
-use crate::{CommitRecord, Layer, LayerError, LayerStore, Manifest, Result};
+use crate::format::records::{Record, RecordBlock, RecordBlockEntry};
+use crate::{CommitRecord, Layer, LayerStore, Manifest, Result};
 
 pub(crate) fn iter_record_layers(manifest: &Manifest) -> impl Iterator<Item = &Layer> {
     manifest.get_layers().iter().rev().filter(|layer| layer.statistics.record_bytes > 0)
@@ -48,45 +46,6 @@ impl LayerStore {
             _ => None,
         };
         self.scan_records(layers.collect(), has_lsn, select, limit).await
-    }
-
-    /// Returns the outcome record of `id`. Records with an LSN below `from_lsn` may be skipped.
-    pub async fn find_outcome(
-        &self,
-        manifest: &Manifest,
-        id: TransactionId,
-        from_lsn: Lsn,
-    ) -> Result<Option<OutcomeRecord>> {
-        let layers = iter_record_layers(manifest).filter(|layer| layer.last_lsn >= from_lsn);
-        let layers = self.open_layers(layers.collect()).await?;
-        let (mut groups, mut extents) = (Vec::new(), Vec::new());
-        for (layer, root) in &layers {
-            let first_block = root.record_blocks.partition_point(|entry| entry.last_lsn < from_lsn);
-            let blocks = root.record_blocks.chunks(BLOCKS_PER_FILTER);
-            for (filter, blocks) in
-                root.filters.iter().zip(blocks).skip(first_block / BLOCKS_PER_FILTER)
-            {
-                extents.push(layer.resolve_blob(*filter)?);
-                groups.push((*layer, blocks));
-            }
-        }
-        let filters: Vec<Arc<OutcomeFilter>> = self.load_metadata(&extents).await?;
-        for (filter, (layer, blocks)) in filters.iter().zip(groups) {
-            for candidate in filter.iter_candidates(id).collect::<Vec<_>>() {
-                let entry = blocks.get(candidate).ok_or_else(|| {
-                    LayerError::corrupt(format!("a filter names missing block {candidate}"))
-                })?;
-                let block: Arc<RecordBlock> = self.load_block(layer, entry.blob).await?;
-                for record in &block.records {
-                    if let Record::Outcome(outcome) = record
-                        && outcome.transaction_id == id
-                    {
-                        return Ok(Some(outcome.clone()));
-                    }
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// Applies `select` to the records of the blocks that pass `is_candidate`, newest first, until

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::cache::BlockCache;
 use crate::compaction::throttle::Throttle;
-use crate::{Extent, Layer, LayerError, LayerStore, ObjectId, ObjectNamer, Result};
+use crate::{Extent, Layer, LayerError, LayerStore, ObjectId, ObjectNamer, Result, StoredObject};
 
 const MAX_CONCURRENT_UPLOADS: usize = 3;
 
@@ -20,15 +20,15 @@ pub(crate) struct ObjectSink<'a> {
     namer: &'a dyn ObjectNamer,
     object: Option<ObjectId>,
     buffer: Vec<u8>,
-    uploads: JoinSet<Result<()>>,
-    lengths: HashMap<ObjectId, u64>,
+    uploads: JoinSet<Result<StoredObject>>,
+    stored_objects: HashMap<ObjectId, StoredObject>,
     /// The write rate limit in bytes a second, and the earliest start of the next object.
     rate_limit: Option<(u64, Instant)>,
     priority: UploadPriority,
 }
 
-/// The lengths of all objects of a sink, once they are durable.
-pub(crate) struct StoredObjects(HashMap<ObjectId, u64>);
+/// All objects of a sink, once they are durable.
+pub(crate) struct StoredObjects(HashMap<ObjectId, StoredObject>);
 
 impl<'a> ObjectSink<'a> {
     pub fn new(store: &LayerStore, namer: &'a dyn ObjectNamer) -> Self {
@@ -39,7 +39,7 @@ impl<'a> ObjectSink<'a> {
             object: None,
             buffer: Vec::new(),
             uploads: JoinSet::new(),
-            lengths: HashMap::new(),
+            stored_objects: HashMap::new(),
             rate_limit: None,
             priority: UploadPriority::Normal,
         }
@@ -62,7 +62,7 @@ impl<'a> ObjectSink<'a> {
         }
     }
 
-    /// Appends `bytes` to one object. The extent's `object_length` is not yet set.
+    /// Appends `bytes` to one object. The extent's `object_length` and `content_hash` are not yet set.
     pub async fn append_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
         if self.buffer.len() as u64 >= self.cache.get_options().target_object_bytes {
             let length = self.buffer.len();
@@ -77,21 +77,21 @@ impl<'a> ObjectSink<'a> {
         let object = *self.object.get_or_insert_with(|| self.namer.allocate_object_id());
         let offset = self.buffer.len() as u64;
         self.buffer.extend_from_slice(bytes);
-        Ok(Extent { object, object_length: 0, offset, length: bytes.len() as u64 })
+        let (length, content_hash) = (bytes.len() as u64, Default::default());
+        Ok(Extent { object, object_length: 0, offset, length, content_hash })
     }
 
     /// Uploads the last object and waits for all uploads.
     pub async fn finish_uploads(mut self) -> Result<StoredObjects> {
         self.start_upload().await?;
         self.wait_for_uploads(0).await?;
-        Ok(StoredObjects(self.lengths))
+        Ok(StoredObjects(self.stored_objects))
     }
 
     async fn start_upload(&mut self) -> Result<()> {
         let Some(object) = self.object.take() else { return Ok(()) };
         self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
         let (cache, data) = (self.cache.clone(), std::mem::take(&mut self.buffer));
-        self.lengths.insert(object, data.len() as u64);
         let priority = self.priority;
         self.uploads.spawn(async move { cache.write_object(object, data.into(), priority).await });
         Ok(())
@@ -101,18 +101,19 @@ impl<'a> ObjectSink<'a> {
         while self.uploads.len() > remaining_count
             && let Some(result) = self.uploads.join_next().await
         {
-            result.map_err(LayerError::storage)??;
+            let object = result.map_err(LayerError::storage)??;
+            self.stored_objects.insert(object.id, object);
         }
         Ok(())
     }
 }
 
 impl StoredObjects {
-    /// Sets `object_length` in the extents of `layer` that the sink wrote.
+    /// Sets `object_length` and `content_hash` in the extents of `layer` that the sink wrote.
     pub fn complete_layer(&self, layer: &mut Layer) {
         for (_, extent) in Arc::make_mut(&mut layer.extents) {
-            if let Some(&length) = self.0.get(&extent.object) {
-                extent.object_length = length;
+            if let Some(object) = self.0.get(&extent.object) {
+                (extent.object_length, extent.content_hash) = (object.length, object.content_hash);
             }
         }
     }

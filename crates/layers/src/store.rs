@@ -15,7 +15,7 @@ use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{
     CacheOptions, Extent, Layer, LayerError, LocalReader, ObjectId, PageArena, PageTable, Result,
-    StorageStatistics,
+    StorageStatistics, StoredObject,
 };
 
 /// With a shorter step, neighbouring random reads would pass for a scan.
@@ -91,6 +91,16 @@ impl LayerStore {
         self.decoded.evict_objects(&is_evicted);
     }
 
+    /// Lists the objects of which the disk tier has a block.
+    pub fn list_disk_objects(&self) -> Vec<StoredObject> {
+        self.blocks.disk.iter().flat_map(|disk| disk.list_objects()).collect()
+    }
+
+    /// Deletes what the disk tier has of `object`, within a second.
+    pub fn evict_disk_object(&self, object: StoredObject) {
+        self.blocks.disk.iter().for_each(|disk| disk.evict_objects([object]));
+    }
+
     pub(crate) fn record_lookups(&self, page_count: usize, layer_count: usize) {
         self.lookup_counts.page_count.fetch_add(page_count as u64, Relaxed);
         self.lookup_counts.layer_count.fetch_add(layer_count as u64, Relaxed);
@@ -98,7 +108,11 @@ impl LayerStore {
 
     /// Returns the payload of the blob at each extent.
     pub(crate) async fn load_payloads(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let blobs = self.blocks.read_extents(extents).await?;
+        self.verify_blobs(self.blocks.read_extents(extents).await?, extents)
+    }
+
+    /// Returns the payloads of `blobs`, which were read from `extents`.
+    fn verify_blobs(&self, blobs: Vec<Bytes>, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let verify_blob = |(blob, extent): (Bytes, &Extent)| {
             verify_checksum(blob).map_err(|_| {
                 self.blocks.evict_extent(extent);
@@ -150,7 +164,11 @@ impl LayerStore {
         let missing: Vec<_> = (0..values.len()).filter(|&slot| values[slot].is_none()).collect();
         if !missing.is_empty() {
             let missing_extents: Vec<_> = missing.iter().map(|&slot| extents[slot]).collect();
-            let payloads = self.load_payloads(&missing_extents).await?;
+            let blobs = match (T::IS_FETCHED_EXACTLY, &missing_extents[..]) {
+                (true, [extent]) => vec![self.blocks.read_exact_extent(extent).await?],
+                _ => self.blocks.read_extents(&missing_extents).await?,
+            };
+            let payloads = self.verify_blobs(blobs, &missing_extents)?;
             for (slot, payload) in missing.into_iter().zip(payloads) {
                 values[slot] = Some(self.decode_metadata(&extents[slot], &payload)?);
             }
@@ -175,7 +193,12 @@ impl LayerStore {
         layer: &Layer,
         blob: BlobRange,
     ) -> Result<Arc<T>> {
-        Ok(self.load_metadata(&[layer.resolve_blob(blob)?]).await?.remove(0))
+        let extent = layer.resolve_blob(blob)?;
+        match self.try_load_metadata(&extent) {
+            Some(value) => Ok(value),
+            // The box keeps the future of a hit small.
+            None => Ok(Box::pin(self.load_metadata(&[extent])).await?.remove(0)),
+        }
     }
 
     /// Returns each layer with its root. A small layer that is not yet open is fetched whole, so

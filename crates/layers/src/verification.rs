@@ -26,6 +26,7 @@ impl LayerStore {
         let root: Arc<Root> = self.load_block(layer, layer.root).await?;
         let mut blobs = vec![layer.root];
         blobs.extend(&root.filters);
+        blobs.extend(self.list_outcome_nodes(layer).await?.blobs);
         blobs.extend(root.record_blocks.iter().map(|entry| entry.blob));
         blobs.extend(root.key_blocks.iter().map(|entry| entry.blob));
         for entry in &root.index_blocks {

@@ -1,8 +1,8 @@
 //! Streams one layer into an [`ObjectSink`].
 //!
 //! Versions arrive by ascending page, then descending LSN; records arrive by ascending LSN. Memory
-//! is bounded by the root. Index blocks and filters are written in batches, so that reading all of
-//! them takes few requests.
+//! is bounded by the root. Index blocks are written in batches, so that reading all of them takes few
+//! requests.
 
 use bytes::Bytes;
 use lazypage_core::{Lsn, PageIndex, PageSize, script::KeyIndex};
@@ -10,14 +10,15 @@ use lazypage_core::{Lsn, PageIndex, PageSize, script::KeyIndex};
 use crate::format::chain::{ChainBuilder, PageBytes, split_chain};
 use crate::format::index::IndexBlockBuilder;
 use crate::format::keys::KeyBlockBuilder;
-use crate::format::records::{BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlockBuilder};
+use crate::format::outcomes::{FIRST_BLOCK_KEY, NodeEntry, OutcomeEntry, OutcomeNode, compute_fingerprint};
+use crate::format::records::{Record, RecordBlockBuilder};
 use crate::format::root::{Root, Truncations};
 use crate::format::{BlobRange, append_checksum};
 use crate::manifest::{LayerStatistics, PageFilter};
 use crate::sink::ObjectSink;
-use crate::{Extent, Layer, Result};
+use crate::{Extent, Layer, LayerError, Result};
 
-/// Index blocks and filters are buffered up to this size.
+/// Index blocks are buffered up to this size.
 const DEFERRED_BYTES: usize = 2 << 20;
 /// The writer yields to the runtime after this many units of work, each about a microsecond.
 const WORK_PER_YIELD: usize = 256;
@@ -33,12 +34,6 @@ pub(crate) struct LayerHeader {
     pub statistics: LayerStatistics,
 }
 
-/// The entry of the root that locates a deferred blob.
-enum DeferredTarget {
-    IndexBlock(usize),
-    Filter(usize),
-}
-
 pub(crate) struct LayerWriter<'a, 'b> {
     sink: &'a mut ObjectSink<'b>,
     header: LayerHeader,
@@ -48,9 +43,15 @@ pub(crate) struct LayerWriter<'a, 'b> {
     chain: Option<ChainBuilder>,
     index_block: IndexBlockBuilder,
     record_block: RecordBlockBuilder,
-    filter: OutcomeFilter,
+    outcome_count: u64,
+    indexed_outcome_count: u64,
+    /// The entries of the outcome index that locate record blocks.
+    outcome_blocks: Vec<NodeEntry>,
+    /// The unfinished node of the outcome index at each height.
+    outcome_nodes: Vec<OutcomeNode>,
     key_block: KeyBlockBuilder,
-    deferred: Vec<(DeferredTarget, Vec<u8>)>,
+    /// The payloads of the last index blocks of `root`.
+    deferred: Vec<Vec<u8>>,
     deferred_bytes: usize,
     work_since_yield: usize,
 }
@@ -66,7 +67,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
             chain: None,
             index_block: IndexBlockBuilder::default(),
             record_block: RecordBlockBuilder::default(),
-            filter: OutcomeFilter::default(),
+outcome_count: 0, indexed_outcome_count: 0, outcome_blocks: Vec::new(), outcome_nodes: vec![OutcomeNode::new(0)],
             key_block: KeyBlockBuilder::default(),
             deferred: Vec::new(),
             deferred_bytes: 0,
@@ -134,19 +135,37 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         Ok(())
     }
 
-    pub async fn add_record(&mut self, record: &Record) -> Result<()> {
+    /// For an outcome, returns the entry that the caller must pass to [`Self::add_outcome_entry`].
+    pub async fn add_record(&mut self, record: &Record) -> Result<Option<OutcomeEntry>> {
+        let mut entry = None;
         if let Record::Outcome(outcome) = record {
-            self.filter.add_transaction(outcome.transaction_id, self.root.record_blocks.len());
+            let fingerprint = compute_fingerprint(outcome.transaction_id);
+            entry = Some(OutcomeEntry { fingerprint, outcome_number: self.outcome_count });
+            self.outcome_count += 1;
         }
         self.record_block.add_record(record);
         if self.record_block.is_full() {
             self.finish_record_block().await?;
-            if self.root.record_blocks.len().is_multiple_of(BLOCKS_PER_FILTER) {
-                self.finish_filter().await?;
-            }
         }
         self.record_work(1).await;
-        Ok(())
+        Ok(entry)
+    }
+
+    pub fn get_outcome_count(&self) -> u64 {
+        self.outcome_count
+    }
+
+    /// Entries arrive in ascending order. They come last, so that a fetch of a small layer's root
+    /// includes them.
+    pub async fn add_outcome_entry(&mut self, entry: OutcomeEntry) -> Result<()> {
+        if entry.fingerprint < self.outcome_nodes[0].get_last_key()
+            || entry.outcome_number >= self.outcome_count
+        {
+            return Err(LayerError::corrupt(format!("{entry:?} is out of order or has no record")));
+        }
+        self.indexed_outcome_count += 1;
+        self.record_work(1).await;
+        self.add_node_entry(0, entry.into()).await
     }
 
     /// Adds the entries of `index`, which must follow those added so far.
@@ -165,12 +184,10 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
     pub async fn finish_layer(mut self) -> Result<Layer> {
         self.finish_chain().await?;
         self.finish_record_block().await?;
-        if self.root.filters.len() < self.root.record_blocks.len().div_ceil(BLOCKS_PER_FILTER) {
-            self.finish_filter().await?;
-        }
         self.finish_key_block().await?;
         self.finish_index_block().await?;
         self.write_deferred_blobs().await?;
+        let outcome_index = self.finish_outcome_index().await?;
 
         self.root.truncations = std::mem::take(&mut self.header.truncations);
         let changed = &self.root.pages.0 | self.root.truncations.get_pages();
@@ -180,7 +197,8 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         statistics.changed_page_count = changed.len() as u32;
         statistics.overwritten_page_count =
             changed.range_cardinality(0..statistics.base_page_count) as u32;
-        Ok(Layer { first_lsn, last_lsn, page_size, root, extents: self.extents.into(), statistics })
+        let extents = self.extents.into();
+Ok(Layer { first_lsn, last_lsn, page_size, root, extents, statistics, outcome_index })
     }
 
     /// Lets other tasks run, so that encoding a large layer does not delay commits.
@@ -211,7 +229,12 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
     async fn finish_index_block(&mut self) -> Result<()> {
         let Some((payload, entry)) = self.index_block.take_block() else { return Ok(()) };
         self.root.index_blocks.push(entry);
-        self.defer_blob(DeferredTarget::IndexBlock(self.root.index_blocks.len() - 1), payload).await
+        self.deferred_bytes += payload.len();
+        self.deferred.push(payload);
+        if self.deferred_bytes >= DEFERRED_BYTES {
+            self.write_deferred_blobs().await?;
+        }
+        Ok(())
     }
 
     async fn finish_record_block(&mut self) -> Result<()> {
@@ -219,6 +242,10 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         entry.blob = self.write_blob(payload).await?;
         self.header.statistics.record_bytes += u64::from(entry.blob.length);
         self.root.record_blocks.push(entry);
+        let last_key = self.outcome_count.checked_sub(1).map(|number| FIRST_BLOCK_KEY + number);
+        if last_key != self.outcome_blocks.last().map(|previous| previous.key) {
+            self.outcome_blocks.extend(last_key.map(|key| NodeEntry { key, blob: entry.blob }));
+        }
         Ok(())
     }
 
@@ -230,29 +257,58 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         Ok(())
     }
 
-    async fn finish_filter(&mut self) -> Result<()> {
-        self.root.filters.push(BlobRange::default());
-        let payload = self.filter.take_payload();
-        self.defer_blob(DeferredTarget::Filter(self.root.filters.len() - 1), payload).await
+    /// Adds `entry` to the node at `height`, after writing the nodes that are full.
+    async fn add_node_entry(&mut self, mut height: usize, mut entry: NodeEntry) -> Result<()> {
+        loop {
+            if height == self.outcome_nodes.len() {
+                self.outcome_nodes.push(OutcomeNode::new(height as u8));
+            }
+            let is_full = self.outcome_nodes[height].is_full_before(entry.key);
+            let parent_entry = if is_full { Some(self.write_node(height).await?) } else { None };
+            self.outcome_nodes[height].add_entry(entry);
+            let Some(parent_entry) = parent_entry else { return Ok(()) };
+            (height, entry) = (height + 1, parent_entry);
+        }
     }
 
-    async fn defer_blob(&mut self, target: DeferredTarget, payload: Vec<u8>) -> Result<()> {
-        self.deferred_bytes += payload.len();
-        self.deferred.push((target, payload));
-        if self.deferred_bytes >= DEFERRED_BYTES {
-            self.write_deferred_blobs().await?;
+    /// Writes the node at `height`, starts the next one, and returns the entry for its parent.
+    async fn write_node(&mut self, height: usize) -> Result<NodeEntry> {
+        let node = std::mem::replace(&mut self.outcome_nodes[height], OutcomeNode::new(height as u8));
+        let blob = self.write_blob(node.encode_payload()).await?;
+        self.header.statistics.record_bytes += u64::from(blob.length);
+        Ok(NodeEntry { key: node.get_last_key(), blob })
+    }
+
+    /// Returns the top node, unless the layer has no records.
+    async fn finish_outcome_index(&mut self) -> Result<Option<BlobRange>> {
+        let (indexed_count, outcome_count) = (self.indexed_outcome_count, self.outcome_count);
+        // A lookup would take an outcome that is not indexed for a write that has not been applied.
+        if indexed_count != outcome_count {
+            let message = format!("{indexed_count} index entries for {outcome_count} outcomes");
+            return Err(LayerError::corrupt(message));
         }
-        Ok(())
+        if self.root.record_blocks.is_empty() {
+            return Ok(None);
+        }
+        for entry in std::mem::take(&mut self.outcome_blocks) {
+            self.add_node_entry(0, entry).await?;
+        }
+        let mut height = 0;
+        loop {
+            let entry = self.write_node(height).await?;
+            height += 1;
+            if height == self.outcome_nodes.len() {
+                return Ok(Some(entry.blob));
+            }
+            self.add_node_entry(height, entry).await?;
+        }
     }
 
     async fn write_deferred_blobs(&mut self) -> Result<()> {
         self.deferred_bytes = 0;
-        for (target, payload) in std::mem::take(&mut self.deferred) {
-            let blob = self.write_blob(payload).await?;
-            match target {
-                DeferredTarget::IndexBlock(block) => self.root.index_blocks[block].blob = blob,
-                DeferredTarget::Filter(filter) => self.root.filters[filter] = blob,
-            }
+        let first_block = self.root.index_blocks.len() - self.deferred.len();
+        for (block, payload) in (first_block..).zip(std::mem::take(&mut self.deferred)) {
+            self.root.index_blocks[block].blob = self.write_blob(payload).await?;
         }
         Ok(())
     }

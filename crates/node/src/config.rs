@@ -65,7 +65,8 @@ pub struct Tuning {
     #[serde(skip_serializing_if = "is_default_inline_sql_memory")]
     pub inline_sql_memory_bytes: usize,
     pub memory_cache_bytes: u64,
-    pub disk_cache_bytes: u64,
+    /// The default is unlimited on S3, and 2 GiB on `lazypage store`. The free disk also limits it.
+    pub disk_cache_bytes: Option<u64>,
     /// Release 0.1.0 wrote this key, as `0s`, into every file that it generated.
     #[doc(hidden)]
     #[serde(skip_serializing, deserialize_with = "accept_zero_delay")]
@@ -104,7 +105,7 @@ impl Default for Tuning {
             request_memory_bytes: 1536 << 20,
             inline_sql_memory_bytes: 1 << 30,
             memory_cache_bytes: 2 << 30,
-            disk_cache_bytes: 2 << 30,
+            disk_cache_bytes: None,
             object_storage_delay: (),
         }
     }

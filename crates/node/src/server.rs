@@ -132,16 +132,17 @@ impl NodeStorage {
         let object_store = add_storage_delay(storage.store, storage_delay);
         let cache_directory = config.data_dir.join("cache");
         std::fs::create_dir_all(&cache_directory)?;
+        let default_options = match config.object_storage {
+            ObjectStorageConfig::Store { .. } if storage_delay.is_zero() => {
+                CacheOptions::for_low_latency()
+            }
+            _ => CacheOptions::default(),
+        };
         let cache_options = CacheOptions {
             memory_bytes: tuning.memory_cache_bytes,
-            disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
-            disk_bytes: tuning.disk_cache_bytes,
-            ..match config.object_storage {
-                ObjectStorageConfig::Store { .. } if storage_delay.is_zero() => {
-                    CacheOptions::for_low_latency()
-                }
-                _ => CacheOptions::default(),
-            }
+            disk_directory: Some(cache_directory),
+            disk_bytes: tuning.disk_cache_bytes.unwrap_or(default_options.disk_bytes),
+            ..default_options
         };
         let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
         if let Some(reader) = storage.local_reader.filter(|_| storage_delay.is_zero()) {

@@ -7,6 +7,7 @@ use lazypage_core::{
     Error, ErrorKind, Result, bail,
     wire::{Frame, Operation, Request},
 };
+use lazypage_layers::{take_read_progress, track_read_progress};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 use tokio::time::{Instant, sleep, timeout};
@@ -42,7 +43,8 @@ pub async fn serve_request(
             // A hedge would only be forwarded to this node, and add to its load.
             context.wait_with_progress(turn, || true).await?;
         }
-        run_operation(&context, &volume, operation, backlog_guard).boxed().await
+        let operation = run_operation(&context, &volume, operation, backlog_guard).boxed();
+        track_read_progress(context.wait_with_progress(operation, take_read_progress)).await
     };
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

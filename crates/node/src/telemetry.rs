@@ -19,6 +19,7 @@ pub fn update_gauges(node: &Node) {
     counter!("lazypage_object_put_requests_total").absolute(storage.put_requests);
     counter!("lazypage_object_put_bytes_total").absolute(storage.put_bytes);
     counter!("lazypage_object_local_reads_total").absolute(storage.local_reads);
+    gauge!("lazypage_disk_cache_bytes").set(storage.disk_bytes as f64);
     counter!("lazypage_disk_cache_hits_total").absolute(storage.disk_hits);
     counter!("lazypage_page_lookups_total").absolute(storage.page_lookups);
     counter!("lazypage_probed_layers_total").absolute(storage.probed_layers);

@@ -17,6 +17,7 @@
 #![warn(missing_docs)]
 
 mod background;
+mod cache_pruning;
 mod checkpoint;
 mod clock;
 mod command;
@@ -49,6 +50,7 @@ mod volumes;
 mod writes;
 
 pub use background::MissingObjects;
+pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use lazypage_layers::RawPage;

@@ -129,7 +129,7 @@ fn acknowledged_commits_survive_killing_every_process() {
 
 #[test]
 fn flushed_pages_are_read_from_object_storage() {
-    let cluster = TestCluster::start_with(|options| options.tuning.disk_cache_bytes = 0);
+    let cluster = TestCluster::start_with(|options| options.tuning.disk_cache_bytes = Some(0));
     let cli = &cluster.cli;
     cli.run_ok("volume create v");
     // Incompressible pages keep page 0 out of the cache block of the layer's metadata.

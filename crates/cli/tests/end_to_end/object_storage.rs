@@ -61,7 +61,7 @@ fn every_store_process_is_replaced_under_load() {
     let cluster = TestCluster::start_with(|options| {
         options.tuning.retention = Duration::ZERO;
         // The volume exceeds the caches, so transfers and compactions read from the stores.
-        (options.tuning.memory_cache_bytes, options.tuning.disk_cache_bytes) = (256 << 10, 0);
+        (options.tuning.memory_cache_bytes, options.tuning.disk_cache_bytes) = (256 << 10, Some(0));
     });
     let cli = &cluster.cli;
     let run_command = |command: &str| {

@@ -35,7 +35,7 @@ fn write_commits_while_another_waits_for_an_object_read() {
     let mut options = ClusterOptions::for_tests();
     // With more nodes, leadership can move after the restart to one whose cache is cold.
     options.node_count = 1;
-    options.tuning.disk_cache_bytes = 0;
+    options.tuning.disk_cache_bytes = Some(0);
     let volume = Volume::create_on(start_cluster(options), LARGE_JOBS_SQL);
     let cluster = &volume.cluster;
     cluster.stop_all().unwrap();

@@ -1,7 +1,7 @@
 //! The node-wide cache of object bytes, in memory and on local disk.
 //!
-//! The unit is an aligned block of an object. Objects are immutable and their names are never
-//! reused, so a cached block is never stale. A block is fetched by at most one task at a time;
+//! The unit is an aligned block of an object. Objects are immutable and the key has their
+//! content hash, so a cached block is never stale. A block is fetched by at most one task at a time;
 //! that task outlives the callers that wait for it, so cancelling a read wastes no request.
 
 pub(crate) mod arena;
@@ -12,10 +12,9 @@ mod mapping;
 mod options;
 pub(crate) mod pages;
 pub(crate) mod pending_puts;
-mod resident;
 pub(crate) mod tables;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -33,7 +32,8 @@ use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
 pub use self::options::{CacheOptions, StorageStatistics};
-use crate::{Extent, LayerError, ObjectId, Result, create_object};
+use crate::progress::record_completed_read;
+use crate::{Extent, LayerError, ObjectId, Result, StoredObject, create_object};
 
 /// The most bytes in one request. Longer ranges are split into parallel requests.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
@@ -44,7 +44,7 @@ const READ_AHEAD_PENDING_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct BlockKey {
-    object: ObjectId,
+    object: StoredObject,
     index: u64,
 }
 
@@ -57,7 +57,7 @@ impl Weighter<BlockKey, Bytes> for BlockWeighter {
     }
 }
 
-/// Passes the blocks that the memory tier evicts to the disk tier.
+/// Passes the blocks that the memory tier evicts to the disk tier, unless that gets all at once.
 #[derive(Clone)]
 struct BlockLifecycle(Option<DiskCache>);
 
@@ -75,7 +75,6 @@ impl Lifecycle<BlockKey, Bytes> for BlockLifecycle {
 struct BlockRun {
     first: BlockKey,
     block_count: usize,
-    object_length: u64,
     is_on_disk: bool,
 }
 
@@ -106,7 +105,7 @@ pub(crate) struct BlockCache {
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,
     memory: Cache<BlockKey, Bytes, BlockWeighter, FixedState, BlockLifecycle>,
-    disk: Option<DiskCache>,
+    pub disk: Option<DiskCache>,
     pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
     request_permits: Semaphore,
     statistics: Mutex<StorageStatistics>,
@@ -115,9 +114,9 @@ pub(crate) struct BlockCache {
 impl BlockCache {
     pub fn new(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
         assert!(options.block_bytes > 0, "block_bytes is 0");
-        let disk = (options.disk_directory.as_deref().filter(|_| options.disk_bytes > 0))
+        let disk = (options.disk_directory.as_deref())
             .map(|directory| {
-                DiskCache::create(directory, options.disk_bytes, options.block_bytes).map_err(
+                DiskCache::open(directory, options.disk_bytes, options.block_bytes).map_err(
                     |error| {
                         LayerError::storage(format!(
                             "disk cache in {}: {error}",
@@ -140,7 +139,7 @@ impl BlockCache {
                 memory_bytes,
                 options.block_bytes,
                 BlockWeighter,
-                BlockLifecycle(disk.clone()),
+                BlockLifecycle(disk.clone().filter(|_| !options.writes_through)),
             ),
             disk,
             pending: Mutex::default(),
@@ -151,7 +150,7 @@ impl BlockCache {
     }
 
     fn iter_block_keys(&self, extent: &Extent) -> impl Iterator<Item = BlockKey> + use<> {
-        let object = extent.object;
+        let object = extent.get_stored_object();
         (extent.offset / self.options.block_bytes
             ..extent.get_end().div_ceil(self.options.block_bytes))
             .map(move |index| BlockKey { object, index })
@@ -186,6 +185,7 @@ impl BlockCache {
     pub fn get_statistics(&self) -> StorageStatistics {
         StorageStatistics {
             memory_bytes: self.memory.weight(),
+            disk_bytes: self.disk.as_ref().map_or(0, DiskCache::get_byte_count),
             local_reads: self.local_read_count.load(Relaxed),
             ..*self.statistics.lock()
         }
@@ -210,8 +210,8 @@ impl BlockCache {
 
     /// Returns whether the first byte of `extent` is in memory or being loaded.
     pub fn is_resident(&self, extent: &Extent) -> bool {
-        let key =
-            BlockKey { object: extent.object, index: extent.offset / self.options.block_bytes };
+        let index = extent.offset / self.options.block_bytes;
+        let key = BlockKey { object: extent.get_stored_object(), index };
         self.memory.contains_key(&key) || self.pending.lock().contains_key(&key)
     }
 
@@ -221,7 +221,11 @@ impl BlockCache {
         for (key, source) in self.locate_blocks(extents) {
             let block = match source {
                 BlockSource::Loaded(block) => block,
-                BlockSource::Pending(run, position) => run.await?[position].clone(),
+                BlockSource::Pending(run, position) => {
+                    let blocks = run.await?;
+                    record_completed_read();
+                    blocks[position].clone()
+                }
             };
             blocks.insert(key, block);
         }
@@ -230,6 +234,22 @@ impl BlockCache {
                 .ok_or_else(|| LayerError::corrupt(format!("{extent:?} exceeds its object")))
         };
         extents.iter().map(assemble).collect()
+    }
+
+    /// Returns the bytes of `extent`. Unless its blocks are cached, it requests only those bytes, and
+    /// does not cache them.
+    pub async fn read_exact_extent(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
+        let is_cached = |key: BlockKey| {
+            self.memory.contains_key(&key)
+                || self.pending.lock().contains_key(&key)
+                || self.is_on_disk(&key)
+        };
+        if self.iter_block_keys(extent).all(is_cached) {
+            return Ok(self.read_extents(&[*extent]).await?.remove(0));
+        }
+        let bytes = self.fetch_range(extent.object, extent.offset..extent.get_end()).await?;
+        record_completed_read();
+        Ok(bytes)
     }
 
     /// Starts loading `extents` in the background, unless many blocks are already being loaded.
@@ -241,18 +261,14 @@ impl BlockCache {
 
     /// Evicts the blocks of `extent`, so that the next read fetches them again.
     pub fn evict_extent(&self, extent: &Extent) {
-        for key in self.iter_block_keys(extent) {
-            self.memory.remove(&key);
-            if let Some(disk) = &self.disk {
-                disk.remove_block(&key);
-            }
-        }
+        self.iter_block_keys(extent).for_each(|key| _ = self.memory.remove(&key));
+        self.disk.iter().for_each(|disk| disk.evict_objects([extent.get_stored_object()]));
     }
 
     pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
-        self.memory.retain(|key, _| !is_evicted(key.object));
+        self.memory.retain(|key, _| !is_evicted(key.object.id));
         if let Some(disk) = &self.disk {
-            disk.evict_objects(is_evicted);
+            disk.evict_objects(disk.list_objects().into_iter().filter(|object| is_evicted(object.id)));
         }
     }
 
@@ -262,7 +278,7 @@ impl BlockCache {
         object: ObjectId,
         data: Bytes,
         priority: UploadPriority,
-    ) -> Result<()> {
+    ) -> Result<StoredObject> {
         let path = object.to_path();
         let _put_guard = self.pending_puts.register_put(object, data.len());
         let request = create_object(&*self.store, &path, data.clone(), priority);
@@ -276,17 +292,21 @@ impl BlockCache {
             statistics.put_requests += 1;
             statistics.put_bytes += data.len() as u64;
         }
+        let object = StoredObject::from_content(object, &data);
         for (index, block) in (0..).zip(data.chunks(self.options.block_bytes as usize)) {
             self.insert_block(BlockKey { object, index }, block);
             tokio::task::coop::consume_budget().await;
         }
-        Ok(())
+        Ok(object)
     }
 
     /// Caches a copy of `block`: a slice would keep its whole buffer allocated.
     fn insert_block(&self, key: BlockKey, block: &[u8]) -> Bytes {
         let block = Bytes::copy_from_slice(block);
         self.memory.insert(key, block.clone());
+        if let Some(disk) = self.disk.as_ref().filter(|_| self.options.writes_through) {
+            disk.insert_block(key, block.clone());
+        }
         block
     }
 
@@ -301,15 +321,15 @@ impl BlockCache {
     /// Returns a source for every block of `extents`, and starts loading the missing ones.
     fn locate_blocks(self: &Arc<Self>, extents: &[Extent]) -> HashMap<BlockKey, BlockSource> {
         let mut sources = HashMap::new();
-        let mut missing = BTreeMap::new();
+        let mut missing = BTreeSet::new();
         for extent in extents {
             for key in self.iter_block_keys(extent) {
-                if sources.contains_key(&key) || missing.contains_key(&key) {
+                if sources.contains_key(&key) || missing.contains(&key) {
                     continue;
                 }
                 match self.memory.get(&key) {
                     Some(block) => drop(sources.insert(key, BlockSource::Loaded(block))),
-                    None => drop(missing.insert(key, extent.object_length)),
+                    None => _ = missing.insert(key),
                 }
             }
         }
@@ -318,7 +338,7 @@ impl BlockCache {
         }
 
         let mut pending = self.pending.lock();
-        missing.retain(|key, _| {
+        missing.retain(|key| {
             // A load inserts its blocks into `memory` before it removes them from `pending`.
             let source = match pending.get(key) {
                 Some((run, position)) => Some(BlockSource::Pending(run.clone(), *position)),
@@ -338,7 +358,7 @@ impl BlockCache {
             let future = self.spawn_load(run);
             for (position, key) in keys.enumerate() {
                 pending.insert(key, (future.clone(), position));
-                if missing.contains_key(&key) {
+                if missing.contains(&key) {
                     sources.insert(key, BlockSource::Pending(future.clone(), position));
                 }
             }
@@ -349,27 +369,27 @@ impl BlockCache {
     /// Adds to `requested` the rest of each missing block's aligned group, up to a total limit.
     fn add_neighbours(
         &self,
-        missing: &BTreeMap<BlockKey, u64>,
+        missing: &BTreeSet<BlockKey>,
         is_cached: impl Fn(&BlockKey) -> bool,
-        requested: &mut BTreeMap<BlockKey, u64>,
+        requested: &mut BTreeSet<BlockKey>,
     ) {
         let group_blocks = (self.options.min_fetch_bytes / self.options.block_bytes).max(1);
         let block_limit = missing.len()
             + (self.options.get_read_ahead_limit() / self.options.block_bytes) as usize;
-        for (key, &object_length) in missing.iter().filter(|(key, _)| !self.is_on_disk(key)) {
+        for key in missing.iter().filter(|key| !self.is_on_disk(key)) {
             if requested.len() >= block_limit {
                 break;
             }
             let start = key.index - key.index % group_blocks;
-            let end = (start + group_blocks).min(object_length.div_ceil(self.options.block_bytes));
+            let end = (start + group_blocks).min(key.object.length.div_ceil(self.options.block_bytes));
             let keys = (start..end).map(|index| BlockKey { index, ..*key });
-            requested.extend(keys.filter(|key| !is_cached(key)).map(|key| (key, object_length)));
+            requested.extend(keys.filter(|key| !is_cached(key)));
         }
     }
 
-    fn group_runs(&self, blocks: &BTreeMap<BlockKey, u64>) -> Vec<BlockRun> {
+    fn group_runs(&self, blocks: &BTreeSet<BlockKey>) -> Vec<BlockRun> {
         let mut runs: Vec<BlockRun> = Vec::new();
-        for (&key, &object_length) in blocks {
+        for &key in blocks {
             let is_on_disk = self.is_on_disk(&key);
             match runs.last_mut() {
                 Some(run)
@@ -381,7 +401,7 @@ impl BlockCache {
                 {
                     run.block_count += 1;
                 }
-                _ => runs.push(BlockRun { first: key, block_count: 1, object_length, is_on_disk }),
+                _ => runs.push(BlockRun { first: key, block_count: 1, is_on_disk }),
             }
         }
         runs
@@ -404,11 +424,19 @@ impl BlockCache {
         {
             return Ok(blocks);
         }
+        let (object, block_bytes) = (run.first.object, self.options.block_bytes);
+        let start = run.first.index * block_bytes;
+        let end = (start + run.block_count as u64 * block_bytes).min(object.length);
+        if end.saturating_sub(start).div_ceil(block_bytes) != run.block_count as u64 {
+            return Err(LayerError::corrupt(format!("a read exceeds {object:?}")));
+        }
+        let data = self.fetch_range(object.id, start..end).await?;
+        let blocks = run.iter_keys().zip(data.chunks(block_bytes as usize));
+        Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
+    }
+
+    async fn fetch_range(&self, object: ObjectId, Range { start, end }: Range<u64>) -> Result<Bytes> {
         let _permit = self.request_permits.acquire().await.map_err(LayerError::storage)?;
-        let object = run.first.object;
-        let start = run.first.index * self.options.block_bytes;
-        let end =
-            (start + run.block_count as u64 * self.options.block_bytes).min(run.object_length);
         let path = object.to_path();
         let request = self.store.get_range(&path, start..end);
         let data = match tokio::time::timeout(self.options.request_timeout, request).await {
@@ -424,16 +452,13 @@ impl BlockCache {
             statistics.get_requests += 1;
             statistics.get_bytes += data.len() as u64;
         }
-        if start + data.len() as u64 != end
-            || data.len().div_ceil(self.options.block_bytes as usize) != run.block_count
-        {
+        if start + data.len() as u64 != end {
             let length = data.len();
             return Err(LayerError::corrupt(format!(
                 "{object}: {length} bytes for {start}..{end}"
             )));
         }
-        let blocks = run.iter_keys().zip(data.chunks(self.options.block_bytes as usize));
-        Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
+        Ok(data)
     }
 
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]

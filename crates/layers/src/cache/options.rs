@@ -15,11 +15,13 @@ pub struct CacheOptions {
     /// Memory for object blocks (9/16), decoded indexes (3/16), the uncompressed pages of heads
     /// (3/16) and older ones (1/16).
     pub memory_bytes: u64,
-    /// Where the disk tier keeps its unlinked file, and the list of cached blocks is kept for the
-    /// next start. `None` disables both.
+    /// The directory of the disk tier, which deletes any other file in it. `None` disables that tier.
     pub disk_directory: Option<PathBuf>,
-    /// The size limit of the disk tier.
+    /// The size limit of the disk tier. It also takes at most half of the space that is free without it.
     pub disk_bytes: u64,
+    /// Whether the disk tier gets each block that is read or written, so that a restart loses none.
+    /// Otherwise it gets those that memory evicts.
+    pub writes_through: bool,
     /// The unit of the cache of object bytes.
     pub block_bytes: u64,
     /// A miss fetches the aligned range of this size around it.
@@ -43,7 +45,8 @@ impl Default for CacheOptions {
         Self {
             memory_bytes: 1 << 30,
             disk_directory: None,
-            disk_bytes: 8 << 30,
+            disk_bytes: u64::MAX,
+            writes_through: true,
             block_bytes: 32 << 10,
             min_fetch_bytes: 128 << 10,
             whole_layer_bytes: 1 << 20,
@@ -61,6 +64,8 @@ impl CacheOptions {
     /// request cost more than its round trip (journal/decisions/cold-start.md).
     pub fn for_low_latency() -> Self {
         Self {
+            disk_bytes: 2 << 30,
+            writes_through: false,
             block_bytes: 8 << 10,
             min_fetch_bytes: 8 << 10,
             whole_layer_bytes: 32 << 10,
@@ -101,6 +106,8 @@ pub struct StorageStatistics {
     pub probed_layers: u64,
     /// Bytes of the memory budget in use.
     pub memory_bytes: u64,
+    /// The size of the disk tier.
+    pub disk_bytes: u64,
 }
 
 /// Builds a cache of `byte_limit`. An item must fit one shard, so a shard has 8 MiB or more.

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use lazypage_core::{Lsn, PageIndex};
 use roaring::RoaringBitmap;
 
+use super::merge_records::{merge_outcome_indexes, merge_records};
 use super::{Retention, merge_keys::merge_keys};
 use crate::format::chain::{MAX_CHAIN_LENGTH, decode_chain};
 use crate::format::index::IndexBlock;
-use crate::format::records::{Record, RecordBlock};
 use crate::format::root::{Root, Truncation, Truncations};
 use crate::format::{BlobRange, Metadata};
 use crate::manifest::LayerStatistics;
@@ -48,26 +48,11 @@ pub(super) async fn merge_layers(
         statistics,
     };
     let mut writer = LayerWriter::new(sink, header);
-    for (layer, root) in &inputs {
-        for entry in &root.record_blocks {
-            store.read_ahead(layer, entry.blob.offset);
-            let block: RecordBlock = load_uncached(store, layer, entry.blob).await?;
-            for record in &block.records {
-                if is_needed(record, retention) {
-                    writer.add_record(record).await?;
-                }
-            }
-        }
-    }
+    let outcome_cursors = merge_records(store, &mut writer, &inputs, retention).await?;
     merge_keys(store, &mut writer, &inputs, retention.get_record_floor()).await?;
     merge_versions(store, &mut writer, &inputs, &truncations, retention).await?;
+    merge_outcome_indexes(store, &mut writer, outcome_cursors).await?;
     writer.finish_layer().await
-}
-
-fn is_needed(record: &Record, retention: &Retention) -> bool {
-    let lsn = record.get_lsn();
-    lsn >= retention.get_record_floor()
-        || matches!(record, Record::Commit(_)) && retention.retains_any(lsn..lsn + 1)
 }
 
 /// Decodes a block without evicting the decoded blocks that readers use.

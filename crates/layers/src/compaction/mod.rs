@@ -3,6 +3,7 @@
 
 mod merge;
 mod merge_keys;
+mod merge_records;
 mod plan;
 mod relocate;
 mod retention;

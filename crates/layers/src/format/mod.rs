@@ -6,6 +6,7 @@
 pub(crate) mod chain;
 pub(crate) mod index;
 pub(crate) mod keys;
+pub(crate) mod outcomes;
 pub(crate) mod records;
 pub(crate) mod root;
 #[cfg(test)]
@@ -28,6 +29,9 @@ pub(crate) struct BlobRange {
 
 /// A metadata blob that is cached in decoded form.
 pub(crate) trait Metadata: Sized + Send + Sync + 'static {
+    /// Whether a miss fetches only the blob's own bytes, since its neighbours are rarely read.
+    const IS_FETCHED_EXACTLY: bool = false;
+
     fn decode_payload(payload: &[u8]) -> Result<Self>;
 
     /// Returns an estimate of the heap memory that the decoded value holds.

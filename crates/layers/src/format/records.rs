@@ -1,7 +1,7 @@
 //! Record blocks, which hold commit and outcome records in LSN order, and their filters.
 //!
-//! A filter covers 64 consecutive blocks, and maps 32-bit fingerprints of transaction ids to
-//! blocks. It has no false negatives.
+//! Only layers of release 0.3.0 or earlier have filters. One covers 64 consecutive blocks, and maps
+//! 32-bit fingerprints of transaction ids to blocks. It has no false negatives.
 
 use lazypage_core::{
     Lsn, OutcomeRecord, SnapshotHash, TransactionId,
@@ -135,6 +135,8 @@ pub(crate) struct RecordBlock {
 }
 
 impl Metadata for RecordBlock {
+    const IS_FETCHED_EXACTLY: bool = true;
+
     fn decode_payload(mut payload: &[u8]) -> Result<Self> {
         let length: usize = take_value(&mut payload)?;
         if length > MAX_BLOCK_BYTES {
@@ -170,17 +172,6 @@ fn compute_fingerprint(id: TransactionId) -> u32 {
 }
 
 impl OutcomeFilter {
-    pub fn add_transaction(&mut self, id: TransactionId, block: usize) {
-        let [a, b, c, d] = compute_fingerprint(id).to_be_bytes();
-        self.entries.push([a, b, c, d, (block % BLOCKS_PER_FILTER) as u8]);
-    }
-
-    /// Returns the payload, which is the sorted entries, and starts a new filter.
-    pub fn take_payload(&mut self) -> Vec<u8> {
-        self.entries.sort_unstable();
-        std::mem::take(&mut self.entries).into_flattened()
-    }
-
     /// Iterates over the relative numbers of the blocks that may hold the outcome of `id`.
     pub fn iter_candidates(&self, id: TransactionId) -> impl Iterator<Item = usize> + '_ {
         let expected = compute_fingerprint(id);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::IndexBlockEntry;
 use super::keys::KeyBlockEntry;
-use super::records::{BLOCKS_PER_FILTER, RecordBlockEntry};
+use super::records::RecordBlockEntry;
 use super::{BlobRange, FORMAT_VERSION, Metadata, encode_value, take_value};
 use crate::{LayerError, Result};
 
@@ -67,7 +67,7 @@ pub(crate) struct Root {
     pub truncations: Truncations,
     pub index_blocks: Vec<IndexBlockEntry>,
     pub record_blocks: Vec<RecordBlockEntry>,
-    /// One filter for every [`BLOCKS_PER_FILTER`] record blocks.
+    /// In a layer without an outcome index: one filter for every `BLOCKS_PER_FILTER` record blocks.
     pub filters: Vec<BlobRange>,
     /// Encoded after the other fields, from [`FIRST_KEY_VERSION`] on.
     #[serde(skip)]
@@ -108,7 +108,6 @@ impl Metadata for Root {
         }
         if !payload.is_empty()
             || !root.key_blocks.iter().flat_map(|block| [block.first, block.last]).is_sorted()
-            || root.filters.len() != root.record_blocks.len().div_ceil(BLOCKS_PER_FILTER)
         {
             return Err(LayerError::corrupt("malformed layer root"));
         }

@@ -8,6 +8,7 @@ use proptest::sample::Index;
 
 use super::chain::{ChainBuilder, PageBytes, decode_chain};
 use super::index::{IndexBlock, IndexBlockBuilder};
+use super::outcomes::{NodeEntry, OutcomeNode};
 use super::records::{CommitRecord, OutcomeFilter, Record, RecordBlock, RecordBlockBuilder};
 use super::root::{Root, Truncation, Truncations};
 use super::*;
@@ -32,6 +33,9 @@ fn run_decoders(payload: &[u8]) {
     }
     if let Ok(filter) = OutcomeFilter::decode_payload(payload) {
         filter.iter_candidates(TransactionId::default()).count();
+    }
+    if let Ok(node) = OutcomeNode::decode_payload(payload) {
+        node.iter_entries().count();
     }
     let _ = RecordBlock::decode_payload(payload);
     let _ = decode_chain(&Bytes::copy_from_slice(payload), 4, PageSize::new(512).unwrap());
@@ -114,17 +118,16 @@ proptest! {
     }
 
     #[test]
-    fn filter_has_no_false_negatives(
-        entries in vec((any::<[u8; 16]>(), 0..64usize), 0..200),
+    fn outcome_node_round_trips(
+        entries in btree_map(any::<u64>(), any::<(u64, u32)>(), 0..200),
         mutations in generate_mutations(),
     ) {
-        let mut builder = OutcomeFilter::default();
-        entries.iter().for_each(|&(id, block)| builder.add_transaction(TransactionId(id), block));
-        let payload = builder.take_payload();
-        let filter = OutcomeFilter::decode_payload(&payload).unwrap();
-        for (id, block) in entries {
-            prop_assert!(filter.iter_candidates(TransactionId(id)).any(|found| found == block));
-        }
+        let create_entry = |(key, (offset, length))| NodeEntry { key, blob: BlobRange { offset, length } };
+        let entries = Vec::from_iter(entries.into_iter().map(create_entry));
+        let mut node = OutcomeNode::new(1);
+        entries.iter().for_each(|entry| node.add_entry(*entry));
+        let payload = node.encode_payload();
+        prop_assert!(OutcomeNode::decode_payload(&payload).unwrap().iter_entries().eq(entries));
         check_mutations(&payload, &mutations);
     }
 

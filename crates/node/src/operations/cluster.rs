@@ -95,15 +95,14 @@ pub async fn run_cluster_operation(
     }
 }
 
-/// Probes object storage, follows its owner, throttles compaction and refills the cache, until
+/// Probes object storage, follows its owner, throttles compaction and prunes the disk cache, until
 /// it is dropped.
 pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
-    let cache_persistence = node.layer_store.run_cache_persistence();
     tokio::join!(
         run_ownership_monitor(node, location),
         follow_revocations(node),
         throttle_compaction(node),
-        cache_persistence
+        lazypage_shard::run_cache_pruning(&node.layer_store, || node.topology.list_shards())
     );
 }
 

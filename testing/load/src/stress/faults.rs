@@ -32,7 +32,7 @@ pub fn start_cluster(directory: &Path, node_count: usize) -> Result<OwnCluster> 
     options.tuning.flush_interval = Duration::from_millis(300);
     options.tuning.checkpoint_interval = Duration::from_secs(1);
     options.tuning.memory_cache_bytes = 4 << 20;
-    options.tuning.disk_cache_bytes = 16 << 20;
+    options.tuning.disk_cache_bytes = Some(16 << 20);
     let cluster = LocalCluster::create(directory, options)?;
     cluster.start_all()?;
     Ok(OwnCluster::new(cluster))
