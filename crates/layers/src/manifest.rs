@@ -125,7 +125,8 @@ impl Layer {
         let extents = Vec::from_iter(self.extents.iter().map(|(start, extent)| {
             (start, extent.object, extent.object_length, extent.offset, extent.length)
         }));
-        let fields = (self.first_lsn, self.last_lsn, self.page_size, self.root, extents, self.statistics);
+        let fields =
+            (self.first_lsn, self.last_lsn, self.page_size, self.root, extents, self.statistics);
         Digest::hash_bytes(&crate::format::encode_value(&fields))
     }
 }

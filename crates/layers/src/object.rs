@@ -57,7 +57,9 @@ impl<F: Fn() -> ObjectId + Send + Sync> ObjectNamer for F {
 }
 
 /// The XXH3-128 of a whole object. It is all zeros for an object of release 0.3.0 or earlier.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ContentHash(pub(crate) [u8; 16]);
 
 /// An object with its content. After a restore of the whole cluster, one name can have other content.
@@ -98,7 +100,11 @@ pub struct Extent {
 impl Extent {
     /// Returns the object that the extent is part of.
     pub fn get_stored_object(&self) -> StoredObject {
-        StoredObject { id: self.object, length: self.object_length, content_hash: self.content_hash }
+        StoredObject {
+            id: self.object,
+            length: self.object_length,
+            content_hash: self.content_hash,
+        }
     }
 
     /// Returns the offset of the first byte after the extent.

@@ -54,7 +54,8 @@ impl LayerStore {
     ) -> Result<Vec<BlobRange>> {
         let (fingerprint, mut blocks) = (compute_fingerprint(id), Vec::new());
         let leaf = self.find_outcome_leaf(layer, top_node, fingerprint).await?;
-        let matches = leaf.iter_entries_from(fingerprint).take_while(|entry| entry.key == fingerprint);
+        let matches =
+            leaf.iter_entries_from(fingerprint).take_while(|entry| entry.key == fingerprint);
         for outcome_number in Vec::from_iter(matches.map(|entry| entry.blob.offset)) {
             let key = FIRST_BLOCK_KEY.saturating_add(outcome_number);
             let leaf = self.find_outcome_leaf(layer, top_node, key).await?;

@@ -50,7 +50,9 @@ impl LayerStore {
             while let Some(blob) = nodes.pop_front()
                 && let Some(node) = self.pin_blob::<OutcomeNode>(&mut pin, layer, blob).await?
             {
-                nodes.extend(node.iter_entries().filter(|_| node.height > 0).map(|entry| entry.blob));
+                nodes.extend(
+                    node.iter_entries().filter(|_| node.height > 0).map(|entry| entry.blob),
+                );
             }
             for filter in root.filters.iter().rev() {
                 self.pin_blob::<OutcomeFilter>(&mut pin, layer, *filter).await?;

@@ -10,7 +10,9 @@ use lazypage_core::{Lsn, PageIndex, PageSize, script::KeyIndex};
 use crate::format::chain::{ChainBuilder, PageBytes, split_chain};
 use crate::format::index::IndexBlockBuilder;
 use crate::format::keys::KeyBlockBuilder;
-use crate::format::outcomes::{FIRST_BLOCK_KEY, NodeEntry, OutcomeEntry, OutcomeNode, compute_fingerprint};
+use crate::format::outcomes::{
+    FIRST_BLOCK_KEY, NodeEntry, OutcomeEntry, OutcomeNode, compute_fingerprint,
+};
 use crate::format::records::{Record, RecordBlockBuilder};
 use crate::format::root::{Root, Truncations};
 use crate::format::{BlobRange, append_checksum};
@@ -67,7 +69,10 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
             chain: None,
             index_block: IndexBlockBuilder::default(),
             record_block: RecordBlockBuilder::default(),
-outcome_count: 0, indexed_outcome_count: 0, outcome_blocks: Vec::new(), outcome_nodes: vec![OutcomeNode::new(0)],
+            outcome_count: 0,
+            indexed_outcome_count: 0,
+            outcome_blocks: Vec::new(),
+            outcome_nodes: vec![OutcomeNode::new(0)],
             key_block: KeyBlockBuilder::default(),
             deferred: Vec::new(),
             deferred_bytes: 0,
@@ -198,7 +203,7 @@ outcome_count: 0, indexed_outcome_count: 0, outcome_blocks: Vec::new(), outcome_
         statistics.overwritten_page_count =
             changed.range_cardinality(0..statistics.base_page_count) as u32;
         let extents = self.extents.into();
-Ok(Layer { first_lsn, last_lsn, page_size, root, extents, statistics, outcome_index })
+        Ok(Layer { first_lsn, last_lsn, page_size, root, extents, statistics, outcome_index })
     }
 
     /// Lets other tasks run, so that encoding a large layer does not delay commits.
@@ -273,7 +278,8 @@ Ok(Layer { first_lsn, last_lsn, page_size, root, extents, statistics, outcome_in
 
     /// Writes the node at `height`, starts the next one, and returns the entry for its parent.
     async fn write_node(&mut self, height: usize) -> Result<NodeEntry> {
-        let node = std::mem::replace(&mut self.outcome_nodes[height], OutcomeNode::new(height as u8));
+        let node =
+            std::mem::replace(&mut self.outcome_nodes[height], OutcomeNode::new(height as u8));
         let blob = self.write_blob(node.encode_payload()).await?;
         self.header.statistics.record_bytes += u64::from(blob.length);
         Ok(NodeEntry { key: node.get_last_key(), blob })

@@ -10,7 +10,8 @@ use support::*;
 
 /// Flushes one layer with `lsns`. Each commit has `refusal_count` further outcomes at its LSN.
 async fn flush_commits(fixture: &mut Fixture, lsns: Range<Lsn>, refusal_count: u64) {
-    let mut flush = create_flush(lsns.clone().map(|lsn| create_commit(lsn, (1, 1), vec![])).collect());
+    let mut flush =
+        create_flush(lsns.clone().map(|lsn| create_commit(lsn, (1, 1), vec![])).collect());
     for (lsn, index) in lsns.flat_map(|lsn| (1..=refusal_count).map(move |index| (lsn, index))) {
         let mut outcome = create_outcome(&CommitRecord { lsn, ..CommitRecord::default() });
         outcome.transaction_id = create_transaction_id(index << 32 | lsn);
@@ -60,7 +61,9 @@ async fn merges_keep_every_outcome_from_the_record_floor_on() {
         let [layer] = fixture.volumes[0].manifest.get_layers() else { panic!("several layers") };
         fixture.store.verify_layer(layer).await.unwrap();
         for (lsns, refusal_count) in layers.clone() {
-            for (lsn, index) in lsns.flat_map(|lsn| (0..=refusal_count).map(move |index| (lsn, index))) {
+            for (lsn, index) in
+                lsns.flat_map(|lsn| (0..=refusal_count).map(move |index| (lsn, index)))
+            {
                 let expected = Some(lsn).filter(|lsn| *lsn >= floor_lsn);
                 assert_eq!(find_lsn(&fixture, index << 32 | lsn).await, expected);
             }

@@ -36,10 +36,16 @@ impl MissBudget {
         }
         let limit = MIN_MISS_LIMIT + MISSES_PER_REQUIRED_PAGE * self.required_pages.len();
         let miss_count = self.missed_pages.len() + 1;
-        check_limit("the number of missed pages", miss_count, limit.min(MAX_SPECULATIVE_MISS_COUNT))?;
+        check_limit(
+            "the number of missed pages",
+            miss_count,
+            limit.min(MAX_SPECULATIVE_MISS_COUNT),
+        )?;
         let result = read_source();
         match &result {
-            Err(error) if error.kind == ErrorKind::NotResident => _ = self.missed_pages.insert(index),
+            Err(error) if error.kind == ErrorKind::NotResident => {
+                _ = self.missed_pages.insert(index)
+            }
             Ok(()) if self.missed_pages.is_empty() => _ = self.required_pages.insert(index),
             _ => {}
         }
@@ -53,7 +59,9 @@ impl<S: PageSource + 'static> Connection<S> {
         // The budget counts the pages of this run, and a trace must see those of the next one.
         self.get_database().invalidate_page_cache();
         self.get_overlay().miss_budget = Some(MissBudget::default());
-        _ = self.run_in_environment(|connection| connection.run_speculative_statements(script, options));
+        _ = self.run_in_environment(|connection| {
+            connection.run_speculative_statements(script, options)
+        });
         self.get_overlay().miss_budget = None;
         self.get_database().invalidate_page_cache();
         error!(Unsupported, "a speculative run has no result")
@@ -64,7 +72,9 @@ impl<S: PageSource + 'static> Connection<S> {
         let mut transaction = self.start_transaction(script, &options, false)?;
         let queries = script.based_on.iter().flat_map(|token| &token.queries);
         let queries = queries.map(|query| (&query.statement, Some(query.seed)));
-        for (statement, seed) in queries.chain(script.statements.iter().map(|statement| (statement, None))) {
+        for (statement, seed) in
+            queries.chain(script.statements.iter().map(|statement| (statement, None)))
+        {
             let session = &mut self.session;
             match transaction.speculate_statement(session, statement, &script.parameters, seed) {
                 Err(error) if error.kind == ErrorKind::LimitExceeded => return Err(error),

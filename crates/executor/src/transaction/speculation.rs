@@ -35,7 +35,8 @@ impl Transaction {
         let result = session.handle.run_speculatively(|| {
             prepared.compiled.run(&session.handle, &arguments.values, |row| {
                 let values = row.iter().take(statement.bind.len());
-                bound_values.get_or_insert_with(|| values.copied().map(ValueRef::to_value).collect());
+                bound_values
+                    .get_or_insert_with(|| values.copied().map(ValueRef::to_value).collect());
                 Ok(())
             })
         });

@@ -150,14 +150,18 @@ fn rounds_grow_with_the_depth_and_not_with_the_rows() {
         for (site_count, max_round_count) in [(10, 13), (100, 19)] {
             let script = create_script(&select_sites(sql, 500, site_count));
             let (round_count, _) = run_with_empty_cache(&script);
-            assert!(round_count <= max_round_count, "{round_count} rounds, {site_count} sites: {sql}");
+            assert!(
+                round_count <= max_round_count,
+                "{round_count} rounds, {site_count} sites: {sql}"
+            );
         }
     }
 }
 
 #[test]
 fn the_statements_of_a_script_share_their_rounds() {
-    let create_update = |index| format!("UPDATE job SET note = upper(note) WHERE code = {};", index * 197);
+    let create_update =
+        |index| format!("UPDATE job SET note = upper(note) WHERE code = {};", index * 197);
     let script = create_script(&String::from_iter((1..=100).map(create_update)));
     let (round_count, page_count) = run_with_empty_cache(&script);
     assert!(round_count <= 8 && page_count > 100, "{round_count} rounds, {page_count} pages");

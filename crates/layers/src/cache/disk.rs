@@ -88,7 +88,8 @@ impl FileTable {
         if self.byte_count <= byte_limit {
             return;
         }
-        let mut objects = Vec::from_iter(self.entries.iter().map(|(key, entry)| (entry.last_use, *key)));
+        let mut objects =
+            Vec::from_iter(self.entries.iter().map(|(key, entry)| (entry.last_use, *key)));
         objects.sort_unstable();
         for (_, object) in objects {
             if self.byte_count > byte_limit - byte_limit / 16 {
@@ -156,7 +157,8 @@ impl CacheFiles {
     /// Returns `None` unless `name` is a result of [`Self::format_name`].
     fn parse_name(&self, name: &str) -> Option<StoredObject> {
         let mut numbers = name.split('-').map(|text| u128::from_str_radix(text, 16).ok());
-        let [shard, term, sequence, length, hash] = std::array::from_fn(|_| numbers.next().flatten());
+        let [shard, term, sequence, length, hash] =
+            std::array::from_fn(|_| numbers.next().flatten());
         let id = ObjectId { shard: shard? as u32, term: term? as u64, sequence: sequence? as u64 };
         let content_hash = ContentHash(hash?.to_be_bytes());
         Some(StoredObject { id, length: length? as u64, content_hash })
@@ -204,7 +206,8 @@ impl CacheFiles {
 
     /// Adds the block `key` to the table, with the space that it takes.
     fn record_block(&self, table: &mut FileTable, key: &BlockKey) {
-        let mut added_bytes = self.compute_block_length(key).next_multiple_of(FILE_SYSTEM_BLOCK_BYTES);
+        let mut added_bytes =
+            self.compute_block_length(key).next_multiple_of(FILE_SYSTEM_BLOCK_BYTES);
         if !table.entries.contains_key(&key.object) {
             added_bytes += self.compute_table_bytes(&key.object);
         }
@@ -216,7 +219,9 @@ impl CacheFiles {
         // An object of release 0.3.0 or earlier has no content hash, so its name may have been reused.
         let object = self.parse_name(entry.file_name().to_str()?)?;
         let table_bytes = self.compute_table_bytes(&object);
-        if object.content_hash == ContentHash::default() || table_bytes > entry.metadata().ok()?.len() {
+        if object.content_hash == ContentHash::default()
+            || table_bytes > entry.metadata().ok()?.len()
+        {
             return None;
         }
         let mut checksums = vec![0; table_bytes as usize];

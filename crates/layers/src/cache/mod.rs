@@ -268,7 +268,9 @@ impl BlockCache {
     pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
         self.memory.retain(|key, _| !is_evicted(key.object.id));
         if let Some(disk) = &self.disk {
-            disk.evict_objects(disk.list_objects().into_iter().filter(|object| is_evicted(object.id)));
+            disk.evict_objects(
+                disk.list_objects().into_iter().filter(|object| is_evicted(object.id)),
+            );
         }
     }
 
@@ -381,7 +383,8 @@ impl BlockCache {
                 break;
             }
             let start = key.index - key.index % group_blocks;
-            let end = (start + group_blocks).min(key.object.length.div_ceil(self.options.block_bytes));
+            let end =
+                (start + group_blocks).min(key.object.length.div_ceil(self.options.block_bytes));
             let keys = (start..end).map(|index| BlockKey { index, ..*key });
             requested.extend(keys.filter(|key| !is_cached(key)));
         }
@@ -435,7 +438,11 @@ impl BlockCache {
         Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
     }
 
-    async fn fetch_range(&self, object: ObjectId, Range { start, end }: Range<u64>) -> Result<Bytes> {
+    async fn fetch_range(
+        &self,
+        object: ObjectId,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Bytes> {
         let _permit = self.request_permits.acquire().await.map_err(LayerError::storage)?;
         let path = object.to_path();
         let request = self.store.get_range(&path, start..end);

@@ -58,7 +58,13 @@ pub(super) async fn merge_records<'a>(
         }
         entries.sort_unstable();
         let leaves = store.list_outcome_nodes(layer).await?.get_leaves().to_vec().into_iter();
-        cursors.push(OutcomeCursor { layer, leaves, entries: entries.into(), dropped_count, first_number });
+        cursors.push(OutcomeCursor {
+            layer,
+            leaves,
+            entries: entries.into(),
+            dropped_count,
+            first_number,
+        });
     }
     Ok(cursors)
 }

@@ -108,7 +108,9 @@ impl OutcomeNode {
     pub fn check_child(&self, child: &Self) -> Result<()> {
         let (parent_height, child_height) = (self.height, child.height);
         (parent_height.checked_sub(1) == Some(child_height)).then_some(()).ok_or_else(|| {
-            LayerError::corrupt(format!("outcome node of height {child_height} below {parent_height}"))
+            LayerError::corrupt(format!(
+                "outcome node of height {child_height} below {parent_height}"
+            ))
         })
     }
 }

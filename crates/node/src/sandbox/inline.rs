@@ -221,7 +221,9 @@ impl InlineRunner {
                     match pages.find_page(index) {
                         Ok(page) => batch.push(CompressedPage(page)),
                         Err(cause) => {
-                            interruption = batch.is_empty().then_some(cause);
+                            let ends_run =
+                                batch.is_empty() && !pages.record_speculative_miss(&cause);
+                            interruption = ends_run.then_some(cause);
                             break;
                         }
                     }

@@ -6,7 +6,7 @@ use lazypage_core::{
     CompressedPage, PageIndex, Result, count_message_bytes, error, script::Script,
 };
 use lazypage_executor::RunOptions;
-use tokio::task::block_in_place;
+use tokio::{task::block_in_place, time::Instant};
 
 use super::{
     Interruption, ScriptResult,
@@ -49,6 +49,17 @@ impl ReadAhead {
     }
 }
 
+/// What a run in a worker does about a page that is not in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MissPolicy {
+    Wait,
+    /// It waits until its waits have taken longer than its execution, and then ends with `PageMiss`.
+    /// So a repetition costs less than the run has already lost. A sequential scan always waits.
+    WaitThenInterrupt,
+    /// For a speculative run.
+    Skip,
+}
+
 /// Serves the page reads of `script` until it ends. If this future is dropped, so is the process.
 pub async fn run_job(
     lease: &mut WorkerLease,
@@ -56,6 +67,7 @@ pub async fn run_job(
     script: &Script,
     options: &RunOptions,
     priority: Priority,
+    miss_policy: MissPolicy,
 ) -> Result<ScriptResult, Interruption> {
     let script_bytes = count_message_bytes(script);
     let mut limits = options.sandbox.unwrap_or_default();
@@ -72,7 +84,7 @@ pub async fn run_job(
     let mut message = if is_large { block_in_place(encode_job) } else { encode_job() }?;
     lease.is_reusable = false;
     let worker = lease.get_worker()?;
-    let mut interruption = None;
+    let (mut interruption, start_time, mut wait_time) = (None, Instant::now(), Duration::ZERO);
     let result = loop {
         let WorkerMessage { read_indexes, requested_rowids, event } =
             match worker.exchange_message(message).await? {
@@ -97,10 +109,25 @@ pub async fn run_job(
         };
         let window = read_ahead.compute_window(index, read_indexes.len());
         let mut pages = Vec::new();
-        if interruption.is_none() {
+        let may_wait = match miss_policy {
+            MissPolicy::Wait => true,
+            MissPolicy::WaitThenInterrupt => window > 1 || 2 * wait_time <= start_time.elapsed(),
+            MissPolicy::Skip => false,
+        };
+        if interruption.is_none() && may_wait {
+            let read_time = Instant::now();
             match read_consecutive_pages(shared, index, window).await {
                 Ok(found) => pages = found,
                 Err(error) => interruption = Some(error.into()),
+            }
+            wait_time += if window == 1 { read_time.elapsed() } else { Duration::ZERO };
+        } else if interruption.is_none() {
+            let mut source = shared.0.lock();
+            match source.find_page(index) {
+                Ok(page) => pages.push(CompressedPage(page)),
+                Err(cause) => {
+                    interruption = (!source.record_speculative_miss(&cause)).then_some(cause)
+                }
             }
         }
         read_ahead.record_batch(index, pages.len());

@@ -19,6 +19,7 @@ mod remote_source;
 mod session;
 mod shared_pages;
 mod source;
+mod speculation;
 mod worker;
 mod worker_pool;
 mod worker_process;

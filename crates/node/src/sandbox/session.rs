@@ -15,8 +15,9 @@ use lazypage_transport::batch::yield_if_overdue;
 
 use super::{
     Changes, InlineRunner, Interruption, PageList, Priority, ScriptResult, Trace,
-    job::run_job,
+    job::{MissPolicy, run_job},
     protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
+    speculation::Speculation,
     worker_pool::WorkerLease,
 };
 use crate::{context::Context, memory::Portion};
@@ -43,6 +44,7 @@ pub struct SqlSession<'a> {
     worker: Option<WorkerLease>,
     /// Pages that are likely to be read. They are all fetched at the first miss.
     pub predicted_indexes: Vec<PageIndex>,
+    speculation: Speculation,
     inline_time: Duration,
     repeated_read_count: usize,
     kept_count: u64,
@@ -57,6 +59,7 @@ impl<'a> SqlSession<'a> {
             runner: InlineRunner::new(context.node.inline_pool.clone(), view),
             worker: None,
             predicted_indexes: Vec::new(),
+            speculation: Speculation::default(),
             inline_time: Duration::ZERO,
             repeated_read_count: 0,
             kept_count: 0,
@@ -125,7 +128,7 @@ impl<'a> SqlSession<'a> {
             return Err(Interruption::LimitReached);
         }
         let initial_time = self.inline_time;
-        for _ in 0..MAX_MISS_COUNT {
+        for miss_count in 1..=MAX_MISS_COUNT {
             if self.inline_time > MAX_INLINE_TIME
                 || self.repeated_read_count > MAX_REPEATED_READ_COUNT
             {
@@ -139,6 +142,10 @@ impl<'a> SqlSession<'a> {
                 Err(Interruption::PageMiss(index)) => {
                     self.repeated_read_count += self.runner.count_repeated_reads();
                     self.fetch_page(index).await?;
+                    // Later misses are mostly of pages that a speculative run does not find.
+                    if miss_count.is_power_of_two() {
+                        Box::pin(self.speculate_inline(script, options)).await;
+                    }
                 }
                 Err(Interruption::LimitReached) => break,
                 result => {
@@ -154,6 +161,20 @@ impl<'a> SqlSession<'a> {
         }
         penalties.charge_time(owner, script, self.inline_time - initial_time, Instant::now());
         Err(Interruption::LimitReached)
+    }
+
+    /// Brings the pages that `script` is likely to read into the node's memory.
+    async fn speculate_inline(&mut self, script: &Script, options: &RunOptions) {
+        while self.inline_time <= MAX_INLINE_TIME
+            && let Some(round) = self.speculation.begin_round(&self.runner.pages, options)
+        {
+            _ = self.runner.run_script(script, &round.options);
+            self.inline_time += self.runner.cpu_time;
+            self.runner.release_connection();
+            if !self.speculation.finish_round(&self.runner.pages, round).await {
+                break;
+            }
+        }
     }
 
     /// Waits for a page of the snapshot, and holds it until the session ends, with those that the
@@ -207,8 +228,32 @@ impl<'a> SqlSession<'a> {
         self.lease_worker().await?;
         metrics::counter!("lazypage_worker_scripts_total").increment(1);
         let lease = self.worker.as_mut().expect("a worker was just leased");
-        let run = Box::pin(run_job(lease, &self.runner.pages, script, options, priority));
-        self.context.wait_with_progress(run, || true).await
+        let (pages, speculation) = (&self.runner.pages, &mut self.speculation);
+        let run = async {
+            loop {
+                let policy = match speculation.permits_round() {
+                    true => MissPolicy::WaitThenInterrupt,
+                    false => MissPolicy::Wait,
+                };
+                match run_job(lease, pages, script, options, priority, policy).await {
+                    Err(Interruption::PageMiss(_)) => {}
+                    result => return result,
+                }
+                let mut has_found_pages = false;
+                while let Some(round) = speculation.begin_round(pages, options) {
+                    _ = run_job(lease, pages, script, &round.options, priority, MissPolicy::Skip)
+                        .await;
+                    if !speculation.finish_round(pages, round).await {
+                        break;
+                    }
+                    has_found_pages = true;
+                }
+                if !has_found_pages {
+                    speculation.stop_rounds();
+                }
+            }
+        };
+        self.context.wait_with_progress(Box::pin(run), || true).await
     }
 
     /// Returns the next changed pages of the last script, or none if there are no more.

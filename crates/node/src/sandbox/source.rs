@@ -9,7 +9,7 @@ use lazypage_sequencer::PendingPages;
 use lazypage_shard::SnapshotView;
 use parking_lot::Mutex;
 
-use super::Interruption;
+use super::{Interruption, speculation::SpeculativeMisses};
 
 /// Describes a snapshot to the VFS.
 pub fn describe_snapshot(info: &SnapshotInfo) -> SourceSnapshot {
@@ -39,16 +39,27 @@ pub struct Pages {
     /// Pages of `view` that were missed. They stay here even if the shared cache evicts them.
     pub fetched: HashMap<PageIndex, Bytes>,
     pub trace: Option<Trace>,
+    /// Set during a speculative run.
+    pub speculative_misses: Option<SpeculativeMisses>,
     /// The rowids whose assumed fates the last script has asked about.
     pub requested_rowids: TableRowids,
 }
 
 impl Pages {
     pub fn new(view: SnapshotView) -> Self {
-        let (info, (overlay, fetched, trace, requested_rowids)) =
+        let (info, (overlay, fetched, trace, requested_rowids, speculative_misses)) =
             (view.get_info(), Default::default());
         let (snapshot, applied_page_count) = (describe_snapshot(&info), info.page_count);
-        Self { view, snapshot, overlay, applied_page_count, fetched, trace, requested_rowids }
+        Self {
+            view,
+            snapshot,
+            overlay,
+            applied_page_count,
+            fetched,
+            trace,
+            speculative_misses,
+            requested_rowids,
+        }
     }
 
     /// Returns whether the page at `index` comes from `view`.
@@ -75,6 +86,14 @@ impl Pages {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a run continues after `cause`, because that is a miss of a speculative run.
+    pub fn record_speculative_miss(&mut self, cause: &Interruption) -> bool {
+        match (cause, &mut self.speculative_misses) {
+            (Interruption::PageMiss(index), Some(misses)) => misses.record_miss(*index),
+            _ => false,
+        }
     }
 
     /// Returns a page without waiting. It is empty if it is all zeros.

@@ -177,7 +177,13 @@ mod tests {
 
     fn add_value(values: &mut StagedValues, device: &str, number: u8, time: u64) -> Result<()> {
         let (object, length) = (ObjectId { shard: 0, term: 0, sequence: 0 }, PART_BYTES.into());
-        let extent = Extent { object, object_length: length, offset: 0, length, content_hash: Default::default() };
+        let extent = Extent {
+            object,
+            object_length: length,
+            offset: 0,
+            length,
+            content_hash: Default::default(),
+        };
         let part = ValuePart { first_index: 0, extent };
         values.add_part(device, Digest([number; 16]), PART_BYTES, part, time)
     }
