@@ -41,6 +41,7 @@ struct State {
     senders: BTreeMap<u32, UnboundedSender<ReplyEvent>>,
     next_request_id: u32,
     counters: TrafficCounters,
+    storage_progress_count: u64,
     preferred_index: usize,
     connection_error: Option<Error>,
 }
@@ -49,6 +50,7 @@ static STATE: Mutex<State> = Mutex::new(State {
     senders: BTreeMap::new(),
     next_request_id: 0,
     counters: TrafficCounters { bytes_down: 0, bytes_up: 0, round_trips: 0 },
+    storage_progress_count: 0,
     preferred_index: 0,
     connection_error: None,
 });
@@ -176,6 +178,10 @@ impl Call {
             (state.preferred_index, state.connection_error) = (attempt.endpoint_index, None);
             return Poll::Ready(match frame {
                 Frame::Progress => continue,
+                Frame::StorageProgress => {
+                    state.storage_progress_count += 1;
+                    continue;
+                }
                 Frame::Done => Ok(None),
                 Frame::Error(error) => Err(error),
                 frame => Ok(Some(frame)),
@@ -303,6 +309,10 @@ impl Transport for FetchTransport {
 
     /// The browser manages its connections.
     fn disconnect(&self) {}
+
+    fn count_storage_progress(&self) -> u64 {
+        STATE.lock().storage_progress_count
+    }
 
     fn get_counters(&self) -> TrafficCounters {
         STATE.lock().counters

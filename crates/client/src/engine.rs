@@ -174,8 +174,14 @@ impl Engine {
 
     /// Returns the next frame of `stream`, or `None` at its end.
     pub fn receive_frame(&self, stream: &mut FrameStream, retry: &Retry) -> Result<Option<Frame>> {
-        let frame = self.receive_frame_until(stream, retry.get_deadline());
-        frame.unwrap_or_else(|| Err(retry.describe_timeout()))
+        loop {
+            let deadline = retry.get_deadline();
+            match self.receive_frame_until(stream, deadline) {
+                Some(frame) => return frame,
+                None if deadline < retry.get_deadline() => {}
+                None => return Err(retry.describe_timeout()),
+            }
+        }
     }
 
     /// Like [`Self::receive_frame`], but the outer result is `None` at `deadline`.

@@ -12,8 +12,8 @@ use crate::{
 /// The reply to one request. Dropping it cancels the call.
 ///
 /// It ends without an error only if the reply is complete. [`Frame::Done`], [`Frame::Error`],
-/// [`Frame::Route`], [`Frame::KeepAlive`] and [`Frame::Progress`] are handled by the transport and
-/// never yielded.
+/// [`Frame::Route`], [`Frame::KeepAlive`], [`Frame::Progress`] and [`Frame::StorageProgress`] are
+/// handled by the transport and never yielded.
 pub type FrameStream = BoxStream<'static, Result<Frame>>;
 
 /// How to make one call.
@@ -56,6 +56,11 @@ pub trait Transport: Send + Sync {
 
     /// Returns the traffic so far.
     fn get_counters(&self) -> TrafficCounters;
+
+    /// Counts the frames [`Frame::StorageProgress`] of all calls so far.
+    fn count_storage_progress(&self) -> u64 {
+        0
+    }
 
     /// Returns the round-trip time without queueing, as of the latest connection, if it is known.
     fn get_round_trip_time(&self) -> Option<Duration> {

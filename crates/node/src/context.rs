@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{Access, Digest, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
+use lazypage_layers::{take_read_progress, track_read_progress};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 
@@ -50,14 +51,29 @@ impl Context<'_> {
         event: impl Future<Output = T>,
         mut is_advancing: impl FnMut() -> bool,
     ) -> T {
+        self.wait_with_frames(event, || is_advancing().then_some(Frame::Progress)).await
+    }
+
+    /// Runs `operation`. While its reads from object storage complete, the device does not time out.
+    pub async fn report_storage_progress<T>(&self, operation: impl Future<Output = T>) -> T {
+        let create_frame = || take_read_progress().then_some(Frame::StorageProgress);
+        track_read_progress(self.wait_with_frames(operation, create_frame)).await
+    }
+
+    /// Waits for `event`, and sends the result of `create_frame` after each interval.
+    async fn wait_with_frames<T>(
+        &self,
+        event: impl Future<Output = T>,
+        mut create_frame: impl FnMut() -> Option<Frame>,
+    ) -> T {
         let mut event = std::pin::pin!(event);
         loop {
             if let Ok(value) = tokio::time::timeout(PROGRESS_INTERVAL, &mut event).await {
                 return value;
             }
-            if is_advancing() {
+            if let Some(frame) = create_frame() {
                 // A device that does not read must not stall `event`, which may hold a worker.
-                let _ = futures::poll!(std::pin::pin!(self.sink.send_frame(&Frame::Progress)));
+                let _ = futures::poll!(std::pin::pin!(self.sink.send_frame(&frame)));
             }
         }
     }

@@ -7,7 +7,6 @@ use lazypage_core::{
     Error, ErrorKind, Result, bail,
     wire::{Frame, Operation, Request},
 };
-use lazypage_layers::{take_read_progress, track_read_progress};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 use tokio::time::{Instant, sleep, timeout};
@@ -44,7 +43,7 @@ pub async fn serve_request(
             context.wait_with_progress(turn, || true).await?;
         }
         let operation = run_operation(&context, &volume, operation, backlog_guard).boxed();
-        track_read_progress(context.wait_with_progress(operation, take_read_progress)).await
+        context.report_storage_progress(operation).await
     };
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

@@ -1,5 +1,6 @@
 """Input: statements on scattered rows, with empty caches and 100 ms for each read from S3.
-Expected: the servers wait for far fewer reads than there are rows, also in a worker process.
+Expected: the servers wait for far fewer reads than there are rows, also in a worker process. A query
+whose reads depend on each other takes longer than its timeout, and succeeds.
 """
 
 import sqlite3
@@ -13,6 +14,9 @@ ROW_COUNT = 100_000
 # The rows of one site are 3 MB apart.
 SITE = f"(id * 7919 % {ROW_COUNT} / 10)"
 SELECTED_ROW_COUNT = 200
+CHAIN_SQL = f"""WITH RECURSIVE chain(id, length) AS (SELECT 1, 0 UNION ALL
+    SELECT (job.id + job.version * 2011) % {ROW_COUNT}, length + 1 FROM chain JOIN job USING (id)
+    WHERE length < 45) SELECT max(length) FROM chain"""
 
 s3_mock = start_faulty_s3_mock()
 cluster = TunedCluster("disk_cache_bytes = 0", s3_mock, machine_count=1)
@@ -54,6 +58,12 @@ for name, sql in (("an inline query", query), ("a query in a worker", long_query
     with open_cold_replica(60) as replica:
         rows = replica.query(sql).rows
     check_result(name, rows == [(SELECTED_ROW_COUNT,)] and counts["waits"] <= 50, (rows, counts))
+
+with open_cold_replica(3) as replica:
+    start_time = time.monotonic()
+    rows = replica.query(CHAIN_SQL).rows
+    elapsed_s = time.monotonic() - start_time
+check_result("dependent reads outlast the timeout", rows == [(45,)] and elapsed_s > 3, elapsed_s)
 
 with open_cold_replica(60) as replica:
     replica.execute(f"UPDATE job SET version = 2 WHERE {condition}", mode="script")

@@ -1,18 +1,22 @@
 //! The timeout, backoff and token refresh of one blocking call.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use lazypage_core::{Error, ErrorKind, Result, error};
 use lazypage_replica::Backoff;
 
 use super::Engine;
+use crate::Client;
 
 /// A callback that returns expired tokens must not cause an endless loop.
 const MAX_REFRESH_COUNT: u32 = 2;
 
 pub(crate) struct Retry {
     timeout: Duration,
-    deadline: Duration,
+    client: Client,
+    deadline: Cell<Duration>,
+    /// The transport's count when `deadline` was last set.
+    storage_progress_count: Cell<u64>,
     backoff: Backoff,
     token: Arc<str>,
     refresh_count: u32,
@@ -27,7 +31,9 @@ impl Retry {
     pub fn with_timeout(engine: &Engine, timeout: Duration) -> Self {
         Self {
             timeout,
-            deadline: engine.get_time().saturating_add(timeout),
+            client: engine.client.clone(),
+            deadline: engine.get_time().saturating_add(timeout).into(),
+            storage_progress_count: engine.client.transport.count_storage_progress().into(),
             backoff: Backoff::default(),
             token: engine.client.get_token(),
             refresh_count: 0,
@@ -39,8 +45,17 @@ impl Retry {
         self.timeout
     }
 
+    /// The deadline moves while a server reports reads from object storage for this client, unless the
+    /// caller has asked for a shorter timeout than the client's.
     pub fn get_deadline(&self) -> Duration {
-        self.deadline
+        let count = self.client.transport.count_storage_progress();
+        if self.storage_progress_count.replace(count) != count
+            && self.timeout >= self.client.timeout
+        {
+            self.deadline
+                .set(self.client.platform.get_monotonic_time().saturating_add(self.timeout));
+        }
+        self.deadline.get()
     }
 
     /// Restarts the timeout and the backoff.
@@ -72,10 +87,10 @@ impl Retry {
             return Err(error);
         }
         let delay = self.backoff.choose_delay(&error, engine.client.generate_random_number());
-        let retry_time = engine.get_time() + delay;
+        let (retry_time, deadline) = (engine.get_time() + delay, self.get_deadline());
         let offline = engine
-            .wait_until(retry_time.min(self.deadline), |shared, _| shared.is_offline.then_some(()));
-        if offline.is_some() || retry_time >= self.deadline {
+            .wait_until(retry_time.min(deadline), |shared, _| shared.is_offline.then_some(()));
+        if offline.is_some() || retry_time >= deadline {
             return Err(error);
         }
         self.last_error = Some(error);

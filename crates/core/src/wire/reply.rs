@@ -74,6 +74,9 @@ pub enum Frame {
     /// The `SyncRequest::retryable_writes`, and the refused writes of the exchange, of which the
     /// snapshot may include a retry. It follows `Snapshot`, unless there are none.
     RetriedWrites(#[serde(with = "crate::decoded_size::counted_list")] Vec<TransactionId>),
+    /// The request's reads from object storage are completing. It acts like `Progress`, and also
+    /// extends the caller's timeout.
+    StorageProgress,
 }
 
 /// The result of a read at the snapshot of a reply.

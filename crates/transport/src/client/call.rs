@@ -373,6 +373,12 @@ impl Call {
                     }
                     (Frame::Route { .. } | Frame::KeepAlive, _) => {}
                     (Frame::Progress, _) => attempt.advance_time = Instant::now(),
+                    (Frame::StorageProgress, _) => {
+                        attempt.advance_time = Instant::now();
+                        self.pool
+                            .storage_progress_count
+                            .fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+                    }
                     (frame, _) => return Ok(frame),
                 }
             }

@@ -176,6 +176,10 @@ impl Transport for NativeTransport {
         }
     }
 
+    fn count_storage_progress(&self) -> u64 {
+        self.pool.storage_progress_count.load(Relaxed)
+    }
+
     fn get_counters(&self) -> TrafficCounters {
         TrafficCounters {
             bytes_down: self.pool.counters.received.load(Relaxed),

@@ -63,6 +63,7 @@ type Handshake = BoxFuture<'static, Result<SharedConnection>>;
 pub(super) struct ConnectionPool {
     pub runtime: Handle,
     pub counters: Arc<ByteCounters>,
+    pub storage_progress_count: std::sync::atomic::AtomicU64,
     /// Changes at each `close_connections`, which fails the calls in progress.
     pub generation: watch::Sender<u64>,
     endpoints: Vec<String>,
@@ -111,6 +112,7 @@ impl ConnectionPool {
         Ok(Self {
             runtime,
             counters: Arc::default(),
+            storage_progress_count: 0.into(),
             generation: watch::Sender::new(0),
             endpoints: config.endpoints.clone(),
             protocol,

@@ -170,7 +170,9 @@ impl DeviceTransport {
                     break;
                 }
                 Frame::Error(error) => return Err(error),
-                Frame::Progress => hedge_time = Instant::now() + HEDGE_DELAY,
+                Frame::Progress | Frame::StorageProgress => {
+                    hedge_time = Instant::now() + HEDGE_DELAY
+                }
                 Frame::Route { .. } | Frame::KeepAlive => {}
                 frame => {
                     has_yielded = true;
