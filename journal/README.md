@@ -83,6 +83,9 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
 - [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
 - [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
+- [speculative-runs](decisions/speculative-runs.md): A run that skips missing pages lets the node fetch them in parallel.
+- [persistent-cache](decisions/persistent-cache.md): The disk cache survives restarts, keyed by the content hashes in the manifest.
+- [outcome-index](decisions/outcome-index.md): A duplicate check descends one B-tree in each layer.
 
 ## Replication
 
