@@ -71,7 +71,7 @@ cluster.get_json("gc", "kept")
 check_result("control: the stopped node has the purged bytes", is_cached(3, purged_value), 3)
 cluster.start_machines(3)
 for machine_id in (1, 2, 3):
-    is_erased = wait_until(lambda: not is_cached(machine_id, purged_value), 60)  # noqa: B023
+    is_erased = wait_until(lambda: not is_cached(machine_id, purged_value), 60)
     check_result(f"node{machine_id} erases the purged bytes", is_erased, is_erased)
 check_result("the other volume stays cached", wait_until_cached(kept_value), 3)
 
