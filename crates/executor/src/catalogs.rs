@@ -16,7 +16,7 @@ use lazypage_patched_sqlite::allocator::replace_allowance;
 use lazypage_patched_sqlite::shared_schema::Catalog;
 use lazypage_vfs::TreeDigest;
 
-use self::tables::{SharedTable, TableCache, create_schema, read_table_rows};
+use self::tables::{SharedTable, TableCache, read_table_rows};
 use crate::session::{SchemaCaches, Session};
 
 /// Beyond this size of its [`VolumeEntry`]s, the cache forgets them all. One has about 500 bytes.
@@ -83,6 +83,11 @@ pub struct CatalogCache {
 impl CatalogCache {
     pub fn count_catalogs(&self) -> usize {
         self.catalogs.len()
+    }
+
+    /// Returns a number that grows with each table that is loaded.
+    pub fn count_loading_steps(&self) -> u64 {
+        self.tables.step_count
     }
 
     /// Returns the digest that the schema of `volume_id` had last.
@@ -211,7 +216,7 @@ impl CatalogCache {
             let parsed_tables = tables.iter().map(|table| table.parsed.clone()).collect();
             // SAFETY: each table has another name, and the session has no statement.
             let catalog = unsafe { session.handle.create_catalog(parsed_tables) }?;
-            Ok((create_schema(session, &tables)?, catalog))
+            Ok((self.tables.create_schema(session, &tables)?, catalog))
         };
         let (schema, catalog) = match { load }() {
             Ok(loaded) => loaded,

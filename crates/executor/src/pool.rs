@@ -79,6 +79,7 @@ struct PoolState<S: PageSource + 'static> {
     /// Least recently used first.
     shared: VecDeque<IdleConnection<S, SharedFormat>>,
     last_run_id: u64,
+    loading_step_count: u64,
 }
 
 impl<S: PageSource + 'static> PoolState<S> {
@@ -140,8 +141,12 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
 
     /// Creates an empty pool that keeps at most `capacity` catalogs and idle dedicated connections.
     pub const fn with_capacity(capacity: usize) -> Self {
-        let state =
-            PoolState { dedicated: VecDeque::new(), shared: VecDeque::new(), last_run_id: 0 };
+        let state = PoolState {
+            dedicated: VecDeque::new(),
+            shared: VecDeque::new(),
+            last_run_id: 0,
+            loading_step_count: 0,
+        };
         Self { state: Mutex::new(state), capacity }
     }
 
@@ -170,6 +175,12 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
     /// Returns the number of catalogs and idle dedicated connections.
     pub fn count_idle_connections(&self) -> usize {
         self.lock_state().count_schemas()
+    }
+
+    /// Returns a number that grows with each table that the pool loads and keeps. If it has grown
+    /// during an interrupted script, a repetition continues that work.
+    pub fn count_loading_steps(&self) -> u64 {
+        self.lock_state().loading_step_count
     }
 
     fn lock_state(&self) -> MutexGuard<'_, PoolState<S>> {
@@ -285,11 +296,14 @@ impl<S: PageSource + 'static> PooledConnection<'_, S> {
         }
         connection.begin_shared_run(self.volume_id, run_id);
         let refusal_count = count_refusals();
+        let step_count = connection.get_catalogs().count_loading_steps();
         let result = connection.run_script(script, options);
         (self.source, self.last_run_id) = (connection.get_source_mut().source.take(), Some(run_id));
         let is_refused = connection.take_refusal();
         if connection.is_shareable() && count_refusals() == refusal_count {
             let mut state = self.pool.lock_state();
+            state.loading_step_count +=
+                connection.get_catalogs().count_loading_steps() - step_count;
             state.shared.push_back(IdleConnection { key: format, last_run_id: run_id, connection });
             state.limit_size(self.pool.capacity);
         }

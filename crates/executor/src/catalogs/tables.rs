@@ -29,11 +29,12 @@ pub struct TableCache {
     tables: HashMap<Rc<TableRows>, Rc<SharedTable>>,
     /// Those of the last load that failed. A schema that exceeds one run's CPU time continues here.
     unfinished_tables: Vec<Rc<SharedTable>>,
-    next_id: u64,
+    /// The number of tables that it has parsed, plus those that it has described.
+    pub step_count: u64,
 }
 
 impl TableCache {
-    /// The caller must pass the result to one of the other two methods in the end.
+    /// The caller must pass the result to `release_tables` or `keep_unfinished_tables` in the end.
     pub fn parse_table(&mut self, session: &Session, rows: TableRows) -> Result<Rc<SharedTable>> {
         if let Some(table) = self.tables.get(&rows) {
             return Ok(table.clone());
@@ -42,11 +43,28 @@ impl TableCache {
         let parsed = Rc::new(session.handle.parse_table(&rows)?);
         let like_row = rows.iterate_rows().find(|row| uses_like(row.sql));
         let like_name = like_row.map(|row| row.table_name.to_ascii_lowercase());
-        let (id, rows) = (self.next_id, Rc::new(rows));
-        self.next_id += 1;
+        let (id, rows) = (self.step_count, Rc::new(rows));
+        self.step_count += 1;
         let table =
             SharedTable { id, parsed, rows: rows.clone(), like_name, object: OnceCell::new() };
         Ok(self.tables.entry(rows).or_insert(Rc::new(table)).clone())
+    }
+
+    /// `tables` are those of the active catalog.
+    pub fn create_schema(
+        &mut self,
+        session: &Session,
+        tables: &[Rc<SharedTable>],
+    ) -> Result<Schema> {
+        for table in tables.iter().filter(|table| table.object.get().is_none()) {
+            session.check_cpu_time()?;
+            let object = session.run_unauthorized(|handle| load_object(handle, &table.rows))?;
+            table.object.get_or_init(|| object);
+            self.step_count += 1;
+        }
+        let like_tables =
+            HashSet::from_iter(tables.iter().filter_map(|table| table.like_name.clone()));
+        Ok(Schema::new(tables.iter().filter_map(|table| table.object.get().cloned()), like_tables))
     }
 
     /// Frees those of `tables` that no catalog has.
@@ -111,15 +129,4 @@ fn load_object(handle: &Handle, rows: &TableRows) -> Result<SchemaObject> {
         sql: row.sql.to_owned(),
     };
     SchemaObject::load(handle, row.name, &entry)
-}
-
-/// `tables` are those of the active catalog.
-pub fn create_schema(session: &Session, tables: &[Rc<SharedTable>]) -> Result<Schema> {
-    for table in tables.iter().filter(|table| table.object.get().is_none()) {
-        session.check_cpu_time()?;
-        let object = session.run_unauthorized(|handle| load_object(handle, &table.rows))?;
-        table.object.get_or_init(|| object);
-    }
-    let like_tables = HashSet::from_iter(tables.iter().filter_map(|table| table.like_name.clone()));
-    Ok(Schema::new(tables.iter().filter_map(|table| table.object.get().cloned()), like_tables))
 }

@@ -1,7 +1,9 @@
 //! Connections that move between snapshots.
 
+use std::time::Duration;
+
 use lazypage_core::{ErrorKind, PageSet, Result, VolumeId, error};
-use lazypage_executor::{ConnectionPool, MemorySource, RunOptions};
+use lazypage_executor::{ConnectionPool, MemorySource, RunOptions, attempt_short_run};
 
 use crate::support::{Volume, create_script, format_rows};
 
@@ -176,4 +178,40 @@ fn like_setting_keeps_a_schema_with_like_readable() {
     assert_eq!(volume.query("PRAGMA case_sensitive_like = ON; SELECT 'a' LIKE 'A'"), "0");
     let sql = "CREATE INDEX open ON job (id) WHERE name LIKE 'open%'; SELECT 'a' LIKE 'A'";
     assert_eq!(volume.query(sql), "1");
+}
+
+#[test]
+fn volumes_share_equal_tables_and_equal_catalogs() {
+    let pool = ConnectionPool::new();
+    // Each table takes two steps.
+    for (id, suffix, expected_counts) in [
+        (1, "", (1, 2)),
+        (2, "", (1, 2)),
+        (3, "CREATE TABLE custom (a)", (2, 4)),
+        (4, "ALTER TABLE job ADD COLUMN custom", (3, 6)),
+    ] {
+        let volume = Volume::create(&format!("{SCHEMA} {suffix}"));
+        let mut connection = pool.acquire_connection(VolumeId([id; 16]), volume.source).unwrap();
+        let script = create_script("SELECT * FROM job, json_each('[1]'); PRAGMA table_info(job)");
+        connection.run_script(&script, &RunOptions::default()).unwrap();
+        drop(connection);
+        assert_eq!((pool.count_idle_connections(), pool.count_loading_steps()), expected_counts);
+    }
+}
+
+#[test]
+fn interrupted_load_of_a_large_schema_continues() {
+    const TABLE_COUNT: u64 = 400;
+    let tables = (0..TABLE_COUNT).map(|index| format!("CREATE TABLE t{index} (a UNIQUE, b, c);"));
+    let volume = Volume::create(&String::from_iter(tables));
+    let (pool, mut max_cpu_time) = (ConnectionPool::new(), Duration::ZERO);
+    let count_rows = || query_pooled(&pool, &volume, "SELECT count(*) FROM t399");
+    let result = loop {
+        match attempt_short_run(max_cpu_time, count_rows) {
+            Some(result) => break result,
+            None => max_cpu_time += Duration::from_micros(100),
+        }
+    };
+    assert_eq!(result.unwrap(), "0");
+    assert_eq!(pool.count_loading_steps(), 2 * TABLE_COUNT, "no table is loaded twice");
 }

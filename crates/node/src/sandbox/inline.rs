@@ -75,6 +75,8 @@ pub struct InlineRunner {
     repeated_pages: PageList,
     /// The CPU time of the last run.
     pub cpu_time: Duration,
+    /// Whether the last run has parsed a part of the schema, which the worker keeps.
+    pub has_loaded_tables: bool,
 }
 
 fn tighten_limits(limits: Sandbox) -> Sandbox {
@@ -98,6 +100,7 @@ impl InlineRunner {
             repeated_read_count: 0,
             repeated_pages: Vec::new(),
             cpu_time: Duration::ZERO,
+            has_loaded_tables: false,
         }
     }
 
@@ -137,6 +140,7 @@ impl InlineRunner {
     ) -> Result<ScriptResult, Interruption> {
         let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
         (self.cpu_time, self.repeated_read_count, self.repeated_pages) = Default::default();
+        self.has_loaded_tables = false;
         if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
             return Err(Interruption::LimitReached);
         }
@@ -205,7 +209,8 @@ impl InlineRunner {
             }
             let index = match event {
                 WorkerEvent::PageMiss(index) => index,
-                WorkerEvent::FinishedInline { result, cpu_time, is_full } => {
+                WorkerEvent::FinishedInline { result, cpu_time, is_full, has_loaded_tables } => {
+                    self.has_loaded_tables = has_loaded_tables;
                     (self.cpu_time, worker.is_full) = (cpu_time, is_full);
                     break result;
                 }

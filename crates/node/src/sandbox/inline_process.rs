@@ -46,6 +46,7 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
             bail!(Internal, "the node sent a message out of turn")
         };
         let max_retained_bytes = isize::try_from(job.max_retained_bytes).unwrap_or(isize::MAX);
+        let step_count = pool.count_loading_steps();
         let initial_time = read_thread_cpu_time().unwrap_or_default();
         replace_cpu_timer(job.job.max_cpu_time);
         let result = limit_heap(FATAL_HEAP_BYTES, || {
@@ -55,8 +56,14 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
         let cpu_time = read_thread_cpu_time().unwrap_or_default().saturating_sub(initial_time);
         // A script that ends with a long call was not interrupted, but must earn its penalty too.
         let result = result.filter(|_| cpu_time <= MAX_CPU_TIME);
+        let has_loaded_tables = pool.count_loading_steps() > step_count;
         let is_full = get_heap_growth() > max_retained_bytes / 4 * 3;
-        channel.lock().send_event(WorkerEvent::FinishedInline { result, cpu_time, is_full })?;
+        channel.lock().send_event(WorkerEvent::FinishedInline {
+            result,
+            cpu_time,
+            is_full,
+            has_loaded_tables,
+        })?;
         while get_heap_growth() > max_retained_bytes
             && (pool.close_oldest_connection() || kept_connections.pop_first().is_some())
         {}

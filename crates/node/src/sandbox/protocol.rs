@@ -84,8 +84,13 @@ pub enum WorkerEvent {
     /// The outer error is not the script's own.
     Finished(Result<ScriptResult>),
     /// `result` is absent if the script has reached an inline limit. With `is_full`, the worker has
-    /// little memory for further volumes.
-    FinishedInline { result: Option<Result<ScriptResult>>, cpu_time: Duration, is_full: bool },
+    /// little memory for further volumes. With `has_loaded_tables`, a repetition has less to do.
+    FinishedInline {
+        result: Option<Result<ScriptResult>>,
+        cpu_time: Duration,
+        is_full: bool,
+        has_loaded_tables: bool,
+    },
     /// The next changed pages. None means that all have been sent.
     MorePages(Result<PageList>),
 }

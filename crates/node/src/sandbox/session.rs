@@ -147,6 +147,8 @@ impl<'a> SqlSession<'a> {
                         Box::pin(self.speculate_inline(script, options)).await;
                     }
                 }
+                // A large schema takes several runs.
+                Err(Interruption::LimitReached) if self.runner.has_loaded_tables => {}
                 Err(Interruption::LimitReached) => break,
                 result => {
                     if result.is_ok() {
