@@ -1,7 +1,10 @@
 //! Runs the wakes of `workloads/national.toml` on many volumes through one pool, as an inline worker
 //! does, and prints the CPU time per commit. `journal/decisions/shared-schemas.md` has results.
 //!
-//! Usage: `measure_tenants VOLUME_COUNT BUDGET_MIB[,BUDGET_MIB...] [no-statistics] [no-variants]`
+//! Usage: `measure_tenants VOLUME_COUNT BUDGET_MIB[,BUDGET_MIB...] [FLAG...]`. The flags are:
+//! - `no-statistics` and `no-variants`: omit ANALYZE, and the columns that differ between volumes.
+//! - `dedicated`: give each volume a connection of its own.
+//! - `used-tables`: drop the tables that no transaction uses.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::{Cell, RefCell};
@@ -20,6 +23,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 const AWAKE_DEVICE_COUNT: usize = 160;
 const WAKE_COUNT: usize = 4000;
 const MAX_ROW_COUNT: f64 = 7000.0;
+/// The transactions use the first tables of the schema.
+const USED_TABLE_COUNT: usize = 23;
 const WAKE_STEPS: [&str; 8] = [
     "list_jobs",
     "job_view",
@@ -87,6 +92,14 @@ fn build_volume(schema: &toml::Value, rank: usize, flags: &[String]) -> Result<M
         if !is_skipped {
             plain.execute_batch(&sql.replace(":row_count", &row_count.to_string()))?;
         }
+    }
+    if has_flag("used-tables") {
+        let sql = format!(
+            "SELECT group_concat('DROP TABLE ' || name, ';') FROM (SELECT name FROM sqlite_schema
+            WHERE type = 'table' AND name NOT LIKE 'sqlite%' ORDER BY rowid LIMIT -1 OFFSET {USED_TABLE_COUNT})"
+        );
+        let drops: String = plain.query_row(&sql, [], |row| row.get(0))?;
+        plain.execute_batch(&format!("PRAGMA foreign_keys = OFF; {drops}; VACUUM"))?;
     }
     Ok(MemorySource::new(PageSize::default(), &plain.serialize("main")?))
 }
@@ -161,7 +174,11 @@ fn generate_requests(schema: &toml::Value, volumes: &[MemorySource]) -> Result<V
 
 /// Returns the CPU time, and the pool's bytes afterwards.
 #[inline(never)]
-fn run_requests(requests: &[Request], budget_bytes: isize) -> Result<(Duration, isize)> {
+fn run_requests(
+    requests: &[Request],
+    budget_bytes: isize,
+    is_dedicated: bool,
+) -> Result<(Duration, isize)> {
     let (pool, initial_bytes) = (ConnectionPool::with_capacity(usize::MAX), HEAP_BYTES.get());
     let initial_time = read_thread_cpu_time().ok_or("this system has no CPU clock")?;
     for Request { volume_index, source, script, is_write } in requests {
@@ -170,7 +187,12 @@ fn run_requests(requests: &[Request], budget_bytes: isize) -> Result<(Duration, 
             false => RunOptions { discard_rows: true, ..RunOptions::default() },
         };
         let volume_id = VolumeId((*volume_index as u128).to_le_bytes());
-        pool.acquire_connection(volume_id, source.clone())?.run_script(script, &options)?;
+        let mut connection = pool.acquire_connection(volume_id, source.clone())?;
+        if is_dedicated {
+            connection.open_dedicated_connection()?;
+        }
+        connection.run_script(script, &options)?;
+        drop(connection);
         while HEAP_BYTES.get() - initial_bytes > budget_bytes && pool.close_oldest_connection() {}
     }
     let time = read_thread_cpu_time().unwrap_or_default() - initial_time;
@@ -187,8 +209,10 @@ fn main() -> Result<()> {
     let volumes = (1..=volume_count.parse()?).map(|rank| build_volume(schema, rank, flags));
     let requests = generate_requests(schema, &volumes.collect::<Result<Vec<_>>>()?)?;
     let commit_count = requests.iter().filter(|request| request.is_write).count() as u32;
+    let is_dedicated = flags.iter().any(|flag| flag == "dedicated");
     for budget_mib in budgets.split(',') {
-        let (time, byte_count) = run_requests(&requests, budget_mib.parse::<isize>()? << 20)?;
+        let (time, byte_count) =
+            run_requests(&requests, budget_mib.parse::<isize>()? << 20, is_dedicated)?;
         let (time_us, used_mib) = ((time / commit_count).as_micros(), byte_count >> 20);
         println!("{time_us} µs per commit, with {used_mib} of {budget_mib} MiB");
     }
