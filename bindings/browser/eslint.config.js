@@ -7,7 +7,7 @@ export default [
   { ignores: ["browser/wasm", "*/target"] },
   js.configs.recommended,
   { files: ["browser/**"], languageOptions: { globals: globals.browser } },
-  { files: ["browser/example/serve.js", "*/tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["browser/example/serve.js", "browser/number-functions.js", "*/tests/**"], languageOptions: { globals: globals.node } },
   // The functions that tests evaluate in a tab use its global replica.
   { files: ["browser/tests/**"], languageOptions: { globals: { replica: "readonly" } } },
   {

@@ -46,6 +46,23 @@ Bytes after `gzip -9`. The new client's features took the module from 976,125 to
 The changes within each row were not measured apart, and neither was their cost in speed. `wasm-opt -Oz` alone
 gained 13,000 bytes.
 
+By 0.4.0, the module had grown to 1,532,426 bytes. Its data took 147,000 of them, and its code 1,374,000. Before compression and `wasm-opt`, the
+code had 3.7 MB: about 0.9 MB of C, 1.4 MB of our crates, 0.37 MB of `BTreeMap` and `BTreeSet` instances, and 0.36 MB of serde instances.
+No single part had caused it.
+
+| Change, by itself | Bytes |
+| --- | --- |
+| **Order the functions by the similarity of their code, and not by name** (`number-functions.js`) | -25,000, measured on top of the next two |
+| **`--low-memory-unused`** | -9,700 |
+| **Inline only short functions into their one caller** | -9,700 with a limit of 20 |
+| Demangled names, which sort better | -6,300; the order by similarity replaces it |
+| `--flatten --rereloop` | -4,200; not kept, since its effect on speed is unknown |
+| The most called functions first, with one-byte indexes | -1,200 on top of the order; not kept |
+| `--gufa` | -1,100; not kept |
+
+Together, the kept changes save about 45,000 bytes. Their effect on speed was not measured. The order helps gzip's 32 KiB window, and
+probably helps Brotli less. Not tried: leaving out the servers' shared catalogs, and the JSON decoder of `Call` (43 KB before compression).
+
 ## Tabs
 One OPFS handle per file means one owner.
 
