@@ -241,7 +241,8 @@ impl Session {
         if let Some(statement) = self.caches.statements.get(sql) {
             return Ok(statement.clone());
         }
-        if !is_row_statement(sql) {
+        // The authorizer decides on these statements. It does not see DDL that finds no object.
+        if !is_row_statement(sql) && find_verb(sql) != Verb::Pragma {
             self.require_own_schema()?;
         }
         let authorizer = &self.handle.callbacks.authorizer;

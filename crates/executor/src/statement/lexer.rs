@@ -68,10 +68,9 @@ impl Verb {
     }
 }
 
-/// Returns whether `sql` is a query, a write of rows, transaction control or a pragma. The
-/// authorizer sees each of those, but not DDL that finds no object.
+/// Returns whether `sql` is a query, a write of rows, or transaction control.
 pub fn is_row_statement(sql: &str) -> bool {
-    const KEYWORDS: [&str; 14] = [
+    const KEYWORDS: [&str; 13] = [
         "SELECT",
         "VALUES",
         "WITH",
@@ -85,7 +84,6 @@ pub fn is_row_statement(sql: &str) -> bool {
         "ROLLBACK",
         "SAVEPOINT",
         "RELEASE",
-        "PRAGMA",
     ];
     tokenize(sql).next().is_some_and(|first| KEYWORDS.iter().any(|word| first.is_keyword(word)))
 }

@@ -207,9 +207,15 @@ fn compare_with_new_connections(seed: u64) {
             let (fork, indexes) = (volume.fork_volume(), Vec::from_iter(expected_trace.iter()));
             fork.inject_read_error(*indexes.choose(random).unwrap(), error!(NotResident, "miss"));
             connection.get_source_mut().0 = fork;
-            let result = connection.run_script(&script, &options);
-            let is_miss = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
-            assert!(is_miss || describe_result(&result) == describe_result(&expected), "{seed}");
+            let is_speculative = random.random_bool(0.3);
+            let result =
+                connection.run_script(&script, &RunOptions { is_speculative, ..options.clone() });
+            let has_no_result = is_speculative
+                || result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
+            assert!(
+                has_no_result || describe_result(&result) == describe_result(&expected),
+                "{seed}"
+            );
             connection.get_source_mut().0 = volume.clone();
         }
         let actual = connection.run_script(&script, &options);
