@@ -26,7 +26,7 @@ const MAX_CACHED_STATEMENT_COUNT: usize = 128;
 const MAX_CACHED_STATEMENT_BYTES: usize = 128 << 10;
 
 const VIRTUAL_TABLE_QUERY: &str =
-    "SELECT 1 FROM main.sqlite_schema WHERE sql LIKE '%virtual%using%' LIMIT 1";
+    "SELECT 1 FROM main.sqlite_schema WHERE lower(sql) LIKE '%virtual%using%' LIMIT 1";
 
 /// The table and the SQL of some rows of `sqlite_schema`.
 pub type Definitions = Rc<[(String, String)]>;

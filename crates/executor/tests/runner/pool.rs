@@ -215,3 +215,14 @@ fn interrupted_load_of_a_large_schema_continues() {
     assert_eq!(result.unwrap(), "0");
     assert_eq!(pool.count_loading_steps(), 2 * TABLE_COUNT, "no table is loaded twice");
 }
+
+#[test]
+fn virtual_table_is_found_under_case_sensitive_like() {
+    let mut volume = Volume::create("PRAGMA case_sensitive_like = ON; CREATE TABLE job (name)");
+    let mut other = Volume::open(volume.source.clone(), None);
+    other.query("CREATE VIRTUAL TABLE text USING fts5(body)");
+    // Only a connection that knows of a virtual table commits with this option.
+    let options = RunOptions { discard_changes: true, ..RunOptions::default() };
+    let script = create_script("INSERT INTO text VALUES ('a')");
+    assert!(volume.connection.run_script(&script, &options).unwrap().changes.is_some());
+}

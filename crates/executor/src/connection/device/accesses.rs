@@ -91,7 +91,7 @@ fn collect_accesses<'a>(
         let programs = match accesses.contexts.is_empty() {
             true => Rc::default(),
             false => session.list_definitions(
-                "type IN ('view', 'trigger') AND (sql LIKE '%natural%' OR sql LIKE '%using%')",
+                "type IN ('view', 'trigger') AND (lower(sql) LIKE '%natural%' OR lower(sql) LIKE '%using%')",
             )?,
         };
         if has_implicit_join_columns(sql)
@@ -142,8 +142,9 @@ fn collect_accesses<'a>(
         for (table, columns) in &accesses.assigned_columns {
             let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
             let parts = parts.chain(may_replace.then_some(TablePart::All));
-            let constraints = session
-                .list_definitions("type = 'table' OR (type = 'index' AND sql LIKE '%unique%')")?;
+            let constraints = session.list_definitions(
+                "type = 'table' OR (type = 'index' AND lower(sql) LIKE '%unique%')",
+            )?;
             let definitions = constraints.iter().filter(|it| it.0.eq_ignore_ascii_case(table));
             let parts = parts.chain(definitions.flat_map(|(_, definition)| {
                 columns.iter().filter_map(|column| find_constrained_part(definition, column))
