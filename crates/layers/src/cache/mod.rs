@@ -39,6 +39,8 @@ use crate::{Extent, LayerError, ObjectId, Result, StoredObject, create_object};
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
 /// A longer read would delay the other work of its thread.
 const MAX_LOCAL_BYTES: u64 = 256 << 10;
+/// The limit on the neighbouring blocks that one read adds. Those of scattered pages are rarely used.
+const MAX_NEIGHBOUR_BYTES: u64 = 2 << 20;
 /// Read-ahead is skipped while this many bytes are being fetched.
 const READ_AHEAD_PENDING_BYTES: u64 = 128 << 20;
 
@@ -376,8 +378,8 @@ impl BlockCache {
         requested: &mut BTreeSet<BlockKey>,
     ) {
         let group_blocks = (self.options.min_fetch_bytes / self.options.block_bytes).max(1);
-        let block_limit = missing.len()
-            + (self.options.get_read_ahead_limit() / self.options.block_bytes) as usize;
+        let neighbour_bytes = self.options.get_read_ahead_limit().min(MAX_NEIGHBOUR_BYTES);
+        let block_limit = missing.len() + (neighbour_bytes / self.options.block_bytes) as usize;
         for key in missing.iter().filter(|key| !self.is_on_disk(key)) {
             if requested.len() >= block_limit {
                 break;
