@@ -74,6 +74,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 ## The node
 
 - [sandbox](decisions/sandbox.md): Untrusted SQL runs in worker processes, under limits.
+- [shared-schemas](decisions/shared-schemas.md): One SQLite connection serves all volumes of a worker, and they share parsed tables.
+- [script-split](decisions/script-split.md): The patched SQLite, its file format and the executor are separate crates.
 - [connection-pool](decisions/connection-pool.md): SQLite connections are pooled by schema.
 - [overload](decisions/overload.md): One controller admits requests, so that an overloaded node keeps serving.
 - [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.

@@ -15,3 +15,6 @@ states are also fixed at their source, since a device and a busy volume keep the
 
 **Tests.** `sandbox/pooled_connection_stays_read_only`, `sandbox/like_pragma_leaks_to_other_volumes`,
 `crates/script/tests/runner/pool.rs`.
+
+**Later.** That cost was about 900 µs per commit in `morning.toml`. Statements on rows now share a connection again, under the
+restrictions and the test in [shared-schemas](../decisions/shared-schemas.md).
