@@ -14,11 +14,15 @@ the first cores of this process's affinity, and the devices the others.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
+import re
 import statistics
 import subprocess
 import tempfile
+import time
+import urllib.request
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -39,6 +43,15 @@ RECOVERY_S = 25
 # A second is normal if its p99 is at most this multiple of the highest one before the burst.
 NORMAL_P99_FACTOR = 1.25
 WAKE_STEPS = '["list_jobs", "read_job", "job_update*4"]'
+NODE_COUNTERS = {
+    "commits": 'writes_total{result="committed"}',
+    "refused writes": 'writes_total{result="refused"}',
+    "SQL runs": "inline_scripts_total",
+    "exchanges": 'request_seconds_count{operation="exchange"}',
+    "fetches": 'request_seconds_count{operation="fetch"}',
+    "deferrals": "deferred_requests_total",
+    "refused connections": "refused_connections_total",
+}
 HEADER = f"""format = 1
 include = ["{ROOT}/workloads/field_service.toml", "{ROOT}/benchmarks/workloads/links.toml"]
 seed = 1
@@ -116,7 +129,40 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Path
         subprocess.run([*command, "down", *flags], check=False, capture_output=True)
 
 
-def run_workload(options: argparse.Namespace, tables: str, duration_s: int) -> Report:
+def read_counters(directory: Path) -> list[float]:
+    """Returns the sums of NODE_COUNTERS over the nodes of the cluster in `directory`."""
+    text = ""
+    for path in directory.glob("**/node*.toml"):
+        for address in re.findall(r'metrics_listen = "(127[0-9.:]+)"', path.read_text()):
+            with urllib.request.urlopen(f"http://{address}/metrics") as reply:
+                text += reply.read().decode()
+    return [
+        sum(map(float, re.findall(rf"(?m)^lazypage_{re.escape(name)} (.+)", text)))
+        for name in NODE_COUNTERS.values()
+    ]
+
+
+def run_simulator(command: list[Any], directory: Path, window: range) -> str:
+    """Runs `command`, and describes the work of the nodes in the seconds `window` of its load."""
+    with subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    ) as simulator:
+        assert simulator.stderr
+        # The load follows the phase `gc`.
+        log = "".join(itertools.takewhile(lambda line: line[:3] != "gc:", simulator.stderr))
+        time.sleep(window.start)
+        initial_values = read_counters(directory)
+        time.sleep(len(window))
+        values = zip(NODE_COUNTERS, initial_values, read_counters(directory), strict=True)
+        log += simulator.stderr.read()
+    if simulator.returncode:
+        raise RuntimeError(f"lazypage-sim exited with {simulator.returncode}:\n{log[-2000:]}")
+    return ", ".join(f"{(last - first) / len(window):.0f} {name}" for name, first, last in values)
+
+
+def run_workload(
+    options: argparse.Namespace, tables: str, window: range, duration_s: int
+) -> Report:
     with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
         directory = Path(directory_name)
         workload_path, report_path = directory / "workload.toml", directory / "report.json"
@@ -126,15 +172,13 @@ def run_workload(options: argparse.Namespace, tables: str, duration_s: int) -> R
             command = ["taskset", "--cpu-list", device_cores, options.binaries / "lazypage-sim"]
             command += ["run", workload_path, "--mode", "checked", "--skip-integrity-check"]
             command += ["--config", config_path, "--work-dir", directory / "work"]
-            command += ["--report", report_path, "--on-disk-percent", "0"]
+            command += ["--report", report_path, "--on-disk-percent", "0", "--overload-test"]
             command += ["--history", directory / "history"] if options.check_history else []
-            # Unresolved writes give the exit code 1.
-            result = subprocess.run(command, check=False, capture_output=True, text=True)
-        if not report_path.exists():
-            raise RuntimeError(f"lazypage-sim wrote no report:\n{result.stderr}")
+
+            node_rates = run_simulator(command, directory / "cluster", window)
         report: Report = json.loads(report_path.read_text())
-    if report["violations"]:
-        raise RuntimeError(f"the run has violations: {report['violations'][:3]}")
+    lag_ms = report["simulator"]["scheduling_lag_ms"]["p99"]
+    print(f"Per second: {node_rates}. The simulator's lag is {lag_ms:.0f} ms.")
     if options.report_log:
         with options.report_log.open("a") as log:
             print(json.dumps(report), file=log)
@@ -148,7 +192,9 @@ def compute_rate(counts: Sequence[int], start_s: int, end_s: int) -> float:
 def measure_volume(options: argparse.Namespace, rate: float, other_tables: str = "") -> Report:
     start_s = options.writers // CONNECTIONS_PER_S + SETTLING_S
     end_s = start_s + options.duration_s
-    report = run_workload(options, format_writers(options, rate) + other_tables, end_s)
+    report = run_workload(
+        options, format_writers(options, rate) + other_tables, range(start_s, end_s), end_s
+    )
     report["goodput"] = compute_rate(report["commits_by_second"], start_s, end_s)
     writers = [report["groups"][f"{link}_writers"] for link in ["bad", "lte"]]
     worst_ratio = min(group["min_device_completion_ratio"] for group in writers)
@@ -169,7 +215,7 @@ def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) ->
     tables = format_databases("customers", options.databases, ROWS_PER_CUSTOMER)
     tables += format_wakes("base", base_rate, 0, end_s)
     tables += format_wakes("burst", rate - base_rate, BURST_START_S, burst_end_s)
-    report = run_workload(options, tables, end_s + 10)
+    report = run_workload(options, tables, range(BURST_START_S + 3, burst_end_s), end_s + 10)
     counts = report["completed_wakes_by_second"]
     report["goodput"] = compute_rate(counts, BURST_START_S + 3, burst_end_s)
     p99s = [p99 or float("inf") for p99 in report["p99_wake_to_first_ack_ms_by_second"][:end_s]]
@@ -185,7 +231,8 @@ def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) ->
 
 
 def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
-    alone = run_workload(options, format_neighbors(), options.duration_s + SETTLING_S)["groups"]
+    end_s = options.writers // CONNECTIONS_PER_S + SETTLING_S + options.duration_s
+    alone = run_workload(options, format_neighbors(), range(SETTLING_S, end_s), end_s)["groups"]
     beside = measure_volume(options, OVERLOAD_FACTOR * capacity, format_neighbors())["groups"]
     for name in alone:
         for percentile in ["p50", "p99"]:

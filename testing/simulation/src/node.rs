@@ -116,7 +116,8 @@ impl Node {
             bootstrap_cluster(&host, &directory, nodes, shard_count).await.expect("bootstrap");
         }
         let storage: Arc<dyn ObjectStore> = Arc::new(world.storage.clone());
-        let cache = CacheOptions { memory_bytes: 1 << random_range(10..22), ..Default::default() };
+        let memory_bytes = 1 << random_range(world.cache_size_exponents.clone());
+        let cache = CacheOptions { memory_bytes, ..Default::default() };
         world.network.attach_host(host.clone());
         let network = Arc::new(PeerNetwork { world: Arc::downgrade(world), node_id });
         let shard_count = world.shard_config.shard_count;

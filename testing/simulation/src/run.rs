@@ -55,6 +55,11 @@ pub async fn run_simulation(
     model: Option<FaultModel>,
     has_zones: bool,
 ) -> BTreeMap<&'static str, u64> {
+    if kind == Some(WorkloadKind::Backlog) {
+        let world = World::start_with_large_caches(directory).await;
+        run_backlog_workload(world.clone()).await;
+        return world.get_counters();
+    }
     let drawn_kind = if random_bool(0.5) { WorkloadKind::Pages } else { WorkloadKind::Sql };
     let has_ownership = kind == Some(WorkloadKind::Operations);
     let (drawn_model, world) =
@@ -71,7 +76,6 @@ pub async fn run_simulation(
             }
         }
         WorkloadKind::Operations => run_operations(world.clone()).await,
-        WorkloadKind::Backlog => run_backlog_workload(world.clone()).await,
         kind => {
             let mut workload = SqlWorkload::start(world.clone(), kind).await;
             inject_faults(&mut injector, SQL_DURATION, 0.3).await;

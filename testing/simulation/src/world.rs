@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub struct World {
     pub has_ownership: bool,
     /// If present, node N is in zone N % `zone_count`.
     pub zone_count: Option<u64>,
+    /// Each node draws the base-2 logarithm of its cache size in bytes from this range.
+    pub cache_size_exponents: Range<u32>,
     pub founding_nodes: Vec<NodeAddress>,
     pub shard_config: ShardConfig,
     pub placement_config: PlacementConfig,
@@ -90,6 +93,11 @@ impl World {
         Self { has_ownership, ..Self::new(directory, zone_count) }.bootstrap_nodes().await
     }
 
+    /// Starts a new cluster whose caches hold all pages, so that no page miss repeats a script.
+    pub async fn start_with_large_caches(directory: PathBuf) -> Arc<Self> {
+        Self { cache_size_exponents: 26..27, ..Self::new(directory, None) }.bootstrap_nodes().await
+    }
+
     /// Loses every node, and starts a new cluster on the same object storage.
     pub async fn start_successor(&self) -> Arc<Self> {
         self.crash_nodes(self.disks.keys().copied()).await;
@@ -130,6 +138,7 @@ impl World {
             storage: FaultyStore::new(random()),
             has_ownership: false,
             zone_count,
+            cache_size_exponents: 10..22,
             founding_nodes: (1..=3).map(|id| build_address(id, zone_count)).collect(),
             shard_config: draw_shard_config(start_time),
             placement_config: PlacementConfig {

@@ -3,7 +3,8 @@
 //! Requests start in the order of their arrival, except that a write passes the reads that arrived
 //! up to [`READ_HANDICAP`] before it. A volume has at most as many requests in this shared queue as
 //! all others together. Its further ones wait in a queue of its own, where they delay no other
-//! volume and do not count as the node's queueing delay.
+//! volume and do not count as the node's queueing delay. Its reads and writes leave that queue in turn,
+//! since a device that waits for a page or a sync has already begun its write.
 //!
 //! Invariants: a volume's requests of one kind start in the order of their arrival, and a volume
 //! that has excess requests also has one in the shared queue.
@@ -41,8 +42,17 @@ pub struct Entry<T> {
 }
 
 struct VolumeQueue<T> {
+    /// The index in `excess` of the kind that has moved to the shared queue last.
+    previous_index: usize,
     shared_count: usize,
-    excess: VecDeque<Entry<T>>,
+    /// By kind.
+    excess: [VecDeque<Entry<T>>; 2],
+}
+
+impl<T> VolumeQueue<T> {
+    fn count_excess(&self) -> usize {
+        self.excess.iter().map(VecDeque::len).sum()
+    }
 }
 
 pub struct RequestQueue<T> {
@@ -65,17 +75,18 @@ impl<T> RequestQueue<T> {
 
     /// Returns the number of all waiting requests.
     pub fn count_waiting(&self) -> usize {
-        self.count_shared() + self.volumes.values().map(|it| it.excess.len()).sum::<usize>()
+        self.count_shared() + self.volumes.values().map(VolumeQueue::count_excess).sum::<usize>()
     }
 
     /// Adds `entry`, or drops it if its volume's queue is full. The newest request is the one to
     /// refuse, because a device's later writes cannot proceed without its earlier ones.
     pub fn push_entry(&mut self, entry: Entry<T>) {
         let (volume, now) = (entry.volume, entry.arrival_time);
-        let create_queue = || VolumeQueue { shared_count: 0, excess: VecDeque::new() };
-        let excess = &mut self.volumes.entry(volume).or_insert_with(create_queue).excess;
-        if excess.len() < MAX_EXCESS_COUNT {
-            excess.push_back(entry);
+        let create_queue =
+            || VolumeQueue { previous_index: 0, shared_count: 0, excess: Default::default() };
+        let queue = self.volumes.entry(volume).or_insert_with(create_queue);
+        if queue.count_excess() < MAX_EXCESS_COUNT {
+            queue.excess[entry.kind as usize].push_back(entry);
         }
         self.fill_share(volume, now);
     }
@@ -99,8 +110,11 @@ impl<T> RequestQueue<T> {
         let queue = self.volumes.get_mut(&volume).expect("the caller has found the volume");
         let share = MIN_SHARE.max(total_count - queue.shared_count);
         while queue.shared_count < share
-            && let Some(entry) = queue.excess.pop_front()
+            && let Some(entry) = [1 - queue.previous_index, queue.previous_index]
+                .into_iter()
+                .find_map(|index| queue.excess[index].pop_front())
         {
+            queue.previous_index = entry.kind as usize;
             queue.shared_count += 1;
             self.shared[entry.kind as usize].push_back((now, entry));
         }

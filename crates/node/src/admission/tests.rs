@@ -41,6 +41,18 @@ fn flooded_volume_keeps_its_order_and_hardly_delays_another() {
 }
 
 #[test]
+fn reads_and_writes_of_a_flooded_volume_start_in_turn() {
+    let (mut queue, now) = (RequestQueue::default(), Instant::now());
+    for kind in [Write, Read] {
+        (0..1000).for_each(|_| queue.push_entry(create_entry(1, kind, now, kind)));
+    }
+    let start_times = (1..=200).map(|index| now + Duration::from_millis(10 * index));
+    let kinds = start_times.map(|time| queue.pop_entry(time).unwrap().waiter);
+    let read_count = kinds.filter(|kind| *kind == Read).count();
+    assert!((80..=100).contains(&read_count), "{read_count} reads");
+}
+
+#[test]
 fn abandoned_requests_use_no_start_and_old_ones_are_kept() {
     let origin = Instant::now();
     let mut controller = Controller::new(origin);

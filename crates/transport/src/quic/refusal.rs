@@ -23,6 +23,7 @@ pub(super) type InitialId = [u8; INITIAL_ID_BYTES];
 
 /// What a node knows of a handshake before any cryptography.
 #[derive(Clone, Copy, Debug, Default)]
+#[cfg_attr(not(feature = "server"), allow(dead_code))]
 pub struct HandshakeAttempt {
     /// How long the UDP socket has had a backlog, beyond its tick. It is zero for HTTPS.
     pub receive_delay: Duration,
