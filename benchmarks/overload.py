@@ -109,8 +109,8 @@ def format_wakes(name: str, rate: float, start_s: int, end_s: int) -> str:
 @contextlib.contextmanager
 def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Path]:
     """Starts nodes and stores, each pair on one core, and yields the client configuration."""
-    command = [options.binaries / "lazypage", "cluster"]
-    flags = ["--data-dir", directory / "cluster"]
+    command = [str(options.binaries / "lazypage"), "cluster"]
+    flags = ["--data-dir", str(directory / "cluster")]
     cores = sorted(os.sched_getaffinity(0))
     # A process sizes its thread pools by its affinity when it starts.
     start_command = ["taskset", "--cpu-list", str(cores[0]), *command, "up", "--detach", *flags]
