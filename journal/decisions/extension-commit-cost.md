@@ -14,6 +14,16 @@ A queued one-row COMMIT took 24 times the CPU time of plain SQLite in 0.3.0. Aft
 The log of page accesses is only a hint for the comparison. A changed subtree has a dirty page that the first pass does not reach, or a page that
 has moved. Either one starts the full pass.
 
+The longer guard below pushed a one-row script over 2 KiB, above which it costs a second fsync. That limit is now 2.5 KiB.
+
+| CPU time of one UPDATE, on a busy machine; median of 3 rounds of 100 | Before | After | Plain SQLite |
+| --- | --- | --- | --- |
+| Queued | 16.2 ms | 2.1 ms | 0.29 to 0.37 ms |
+| Committed | 18.2 ms | 4.6 ms | 0.23 to 0.30 ms |
+
+The three changes were measured only together. What remains is flat: the fsync, the recording of the derived script, and the comparison.
+A committed write costs 3.5 to 4.1 ms through the replica API and the DB-API too. About a quarter of that is the network thread, and a fifth is fsync.
+
 On the server, the guard against new foreign keys ran a pragma for every table. It now skips a table whose definition lacks the changed names.
 
 ## Other databases

@@ -11,6 +11,8 @@ import sqlite3
 from collections.abc import Callable
 from typing import Any
 
+import sqlalchemy
+
 import lazypage
 from support import (
     Cluster,
@@ -195,6 +197,15 @@ def queue_writes(replica: lazypage.Replica, sql: str) -> None:
     replica.set_offline(False)
 
 
+def update_with_sqlalchemy(replica: lazypage.Replica) -> None:
+    engine = sqlalchemy.create_engine(
+        "sqlite://", module=lazypage, creator=lambda: lazypage.Connection(replica, mode="checked")
+    )
+    with engine.begin() as connection:
+        connection.exec_driver_sql(UPDATE, rows)
+
+
+check_replica("executemany of SQLAlchemy", id, update_with_sqlalchemy)
 padded_update = f"{UPDATE} /* {'x' * 100} */"
 batch = "; ".join(["BEGIN", *(UPDATE.replace("?", str(job_id)) for job_id in JOB_IDS), "COMMIT"])
 check_replica(

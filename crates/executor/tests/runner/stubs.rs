@@ -1,6 +1,6 @@
 //! Stubs for the application's functions and collations, with which a prefetch finds pages.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{ErrorKind, PageSet, Result, script::Value};
 use lazypage_executor::{Aggregate, RunOptions, Sandbox, UserDefinitions, UserFunction};
@@ -71,7 +71,9 @@ fn create_volumes() -> (Volume, Volume) {
     device.connection.install_definitions(&definitions).unwrap();
     let options = RunOptions { is_strict: true, ..RunOptions::default() };
     device.run_script(&create_script(SCHEMA_SQL), &options).unwrap();
-    let server = Volume::open(device.source.clone(), Some(Sandbox::default()));
+    // SQLite's assertions slow a statement down many times.
+    let sandbox = Sandbox { max_cpu_time: Duration::from_secs(60), ..Sandbox::default() };
+    let server = Volume::open(device.source.clone(), Some(sandbox));
     (device, server)
 }
 
@@ -147,7 +149,7 @@ const OTHER_STATEMENTS: [&str; 14] = [
     "SELECT label FROM job WHERE distance(id) UNION SELECT name FROM site ORDER BY 1 LIMIT 2 OFFSET 1",
     "SELECT id FROM job WHERE distance(id) UNION ALL SELECT id FROM site WHERE distance() LIMIT 2",
     "WITH RECURSIVE path(id) AS (SELECT 1 UNION SELECT distance(id) FROM path LIMIT 5) SELECT * FROM path WHERE id",
-    "SELECT 1 FROM site RIGHT JOIN scored ON site.id = score WHERE score > 3",
+    "SELECT 1 FROM (SELECT id FROM site LIMIT 3) AS site RIGHT JOIN scored ON site.id = score WHERE score > 3",
     "SELECT DISTINCT label FROM job WHERE (id, label) IN (SELECT distance(id), name FROM site) GROUP BY distance(owner)",
     "SELECT max(label) FROM job WHERE distance(site_id) = 7 OR owner BETWEEN distance(1) AND 2",
     "SELECT json_array(distance(site.id), (SELECT distance(1))) FROM site, json_each(distance('[1]')) LIMIT 1",
