@@ -47,6 +47,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [sync-with-write](decisions/sync-with-write.md): Only some writes carry a sync.
 - [early-rows](decisions/early-rows.md): A cold read returns the server's rows before its pages have arrived.
 - [read-prediction](decisions/read-prediction.md): After a list, the device fetches the pages for that list's rows.
+- [abridged-prefetch](decisions/abridged-prefetch.md): A miss takes few round trips even if the server cannot run its statement as it is.
 - [reply-compression](decisions/reply-compression.md): How the pages of a reply, and the requests, are compressed.
 - [photo-uploads](decisions/photo-uploads.md): What reduced the bytes that a photo's upload takes.
 
@@ -54,6 +55,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 
 - [transport-protocols](decisions/transport-protocols.md): Which protocol serves devices, browsers and the servers' own RPC.
 - [first-flight](decisions/first-flight.md): A request travels with the handshake, under keys from HPKE.
+- [handshake-randomness](decisions/handshake-randomness.md): A device takes its handshake's random values from the operating system, which saves a slow seeding.
 - [lossy-links](decisions/lossy-links.md): Parity packets repair a loss without a further round trip.
 - [datagrams-per-wake](decisions/datagrams-per-wake.md): Which datagrams a wake can do without.
 - [dead-nodes](decisions/dead-nodes.md): A device tries a second node soon after one round trip of silence.
@@ -70,6 +72,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [extension-row-changes](decisions/extension-row-changes.md): The extension recovers the rows of an offline COMMIT by comparing b-trees.
 - [extension-read-ranges](decisions/extension-read-ranges.md): Such a COMMIT has read whole leaves, unless a narrower check has a proof.
 - [extension-page-accesses](decisions/extension-page-accesses.md): The VFS reports a transaction's accesses, and the trace only narrows them.
+- [extension-commit-cost](decisions/extension-commit-cost.md): What made a COMMIT of the extension slow, and the changes that removed it.
 
 ## The node
 
