@@ -16,6 +16,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [checked-recording](decisions/checked-recording.md): The server records queued writes in the exchange that commits them.
 - [hot-volume](decisions/hot-volume.md): `strict` writers queue for reservations, which are fairer than backoff.
 - [write-retries](decisions/write-retries.md): A `checked` write with `retry` runs on the server's latest snapshot.
+- [write-window](decisions/write-window.md): A device limits its writes in flight, and moves while writes are unrecorded.
 - [transaction-reruns](decisions/transaction-reruns.md): An application's function runs again with backoff, and reserves after three losses.
 - [write-cancellation](decisions/write-cancellation.md): Only the servers refuse a write; a device sends a cancellation under its id.
 - [conflict-resolution](decisions/conflict-resolution.md): A resolution reruns the failed writes on a scratch copy, and queues those recordings.

@@ -1,6 +1,6 @@
 # K23: contended `checked` writers stay unresolved
 
-Status: partly fixed. The load tool no longer causes the storm, but the library does not stop another application from retrying as it did. No attempt was made at that
+Status: fixed by the library's window: [write-window.md](../decisions/write-window.md). The rest of this file describes release 0.3.0
 
 Found by the developers' load runs ([results-0.2.md](../results/results-0.2.md)).
 

@@ -113,8 +113,6 @@ impl Engine {
         {
             bail!(PermissionDenied, "the token has {access} access; {required} is required");
         }
-        // Marking it now saves the second fsync before the request.
-        entry.is_sent = submission.is_online;
         entry.requires_earlier_writes = submission.requires_earlier_writes;
         entry.is_background = submission.is_background;
         entry.successor_token = submission.successor_token;
@@ -132,7 +130,12 @@ impl Engine {
             if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
                 bail!(VolumeRecreated, "the replica was reset during this transaction");
             }
+            // Marking it now saves the second fsync before the request. But a move waits for a marked write.
+            entry.is_sent = submission.is_online && !shared.may_hold_write(&entry);
             shared.state.enqueue_entry(entry)?;
+            if !submission.is_online {
+                shared.record_offline_write();
+            }
             submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
             let claim = submission.is_online.then(|| shared.state.claim_write(id));
             Ok::<_, Error>((shared.watch_write(id), claim, shared.state.get_lsn()))

@@ -92,6 +92,9 @@ pub(crate) struct View {
     pub progress: Progress,
     /// The network failure because of which it is partial, for the transaction that opened it.
     pub completion_error: Option<Error>,
+    /// An earlier entry without a recording was made on an earlier snapshot, so it cannot run here.
+    #[cfg_attr(not(feature = "sql"), expect(dead_code))]
+    pub first_recordable_sequence: u64,
     /// The replica's count of fetched pages when the view was created.
     fetched_page_count: u64,
     /// Whether the last page stands for all unknown ones: see `unknown_page.rs`.
@@ -124,6 +127,7 @@ impl View {
             base: Some(snapshot.id),
             progress: Progress { resident_page_count, ..Progress::default() },
             completion_error: None,
+            first_recordable_sequence: shared.state.get_first_recordable_sequence(),
             fetched_page_count: shared.fetched_page_count,
             has_unknown_page: false,
             outbox_version: shared.state.get_outbox_version(),

@@ -39,12 +39,11 @@ use self::{
     value_staging::{ValueCall, ValueStaging},
 };
 use crate::{
-    Backoff, Platform, ReplicaState,
-    upload::{Batch, UploadStatus, UploadStep},
+    Backoff, OutboxEntry, Platform, ReplicaState,
+    upload::{Batch, MAX_PIPELINED_PRELUDE_COUNT, UploadStatus, UploadStep},
+    window::WriteWindow,
 };
 
-/// Further writes wait and then share an exchange, so a busy volume gets fewer, larger requests.
-const MAX_IN_FLIGHT_UPLOAD_COUNT: usize = 4;
 /// A sync does not wait for a longer upload. This is 2 s on a 256 kbit/s link.
 const MAX_AWAITED_UPLOAD_BYTES: u64 = 64 << 10;
 
@@ -106,6 +105,7 @@ pub struct Device {
     calls: BTreeMap<CallId, CallState>,
     last_call_id: CallId,
     in_flight: HashSet<TransactionId>,
+    window: WriteWindow,
     /// The tickets of undecided writes.
     tickets: BTreeMap<TransactionId, Ticket>,
     /// The ticket under whose reservation the last sync finished.
@@ -122,6 +122,8 @@ pub struct Device {
     unrecordable_sequence: u64,
     /// A task has tried to give the entries up to this sequence their keys.
     keyed_sequence: u64,
+    /// Every later entry was submitted online.
+    last_offline_sequence: u64,
     /// Whether a refusal was deferred at the start of the running task.
     is_task_keying: bool,
     needs_recording_task: bool,
@@ -151,6 +153,7 @@ impl Device {
     /// Creates a device that is online and has no call.
     pub fn new(state: ReplicaState) -> Self {
         Self {
+            last_offline_sequence: state.get_next_sequence() - 1,
             state,
             is_offline: false,
             is_unreachable: false,
@@ -159,6 +162,7 @@ impl Device {
             calls: BTreeMap::new(),
             last_call_id: 0,
             in_flight: HashSet::new(),
+            window: WriteWindow::default(),
             tickets: BTreeMap::new(),
             granted_ticket: None,
             granted_duration: Duration::ZERO,
@@ -206,8 +210,12 @@ impl Device {
         }
         let now = platform.get_monotonic_time();
         self.resume_time.take_if(|resume_time| *resume_time <= now);
-        // Calls that fail during a delay have the same cause, and do not lengthen it.
-        if let Some(error) = self.undelayed_failure.take().filter(|_| self.resume_time.is_none()) {
+        // Calls that fail during a delay have the same cause, and lengthen it only at a server's request.
+        let is_covered = |error: &Error| {
+            let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
+            self.resume_time.is_some_and(|time| time >= now.saturating_add(requested_delay))
+        };
+        if let Some(error) = self.undelayed_failure.take().filter(|error| !is_covered(error)) {
             let delay = self.backoff.choose_delay(&error, platform.generate_random_number());
             self.resume_time = Some(now.saturating_add(delay));
         }
@@ -244,6 +252,13 @@ impl Device {
             has_chunks: &|entry| self.pages.is_staged(entry),
             isolated_sequence: self.isolated_sequence,
             unrecordable_sequence: self.unrecordable_sequence,
+            is_sync_arriving: self.is_sync_arriving(),
+            max_dependent_count: self.window.max_dependent_count,
+            permits_prelude: &|first_sequence| {
+                let uploads = self.iterate_exchanges().filter(|call| call.has_undecided_write());
+                let end_sequences = uploads.map(|call| call.prelude_end_sequence);
+                self.window.permits_prelude(first_sequence, end_sequences)
+            },
         });
         if let UploadStep::Send(batch) = &step
             && let Some((entry, earlier_id)) = self.find_unconfirmed_refusal(batch)
@@ -252,7 +267,10 @@ impl Device {
         }
         let has_sync_request = self.syncs.has_unstarted_request();
         match step {
-            UploadStep::Send(batch) if has_sync_request || !self.is_upload_window_full(&batch) => {
+            UploadStep::Send(batch)
+                if self.find_carried_request(&batch).is_some()
+                    || !self.is_upload_window_full(&batch) =>
+            {
                 self.build_exchange(platform, &batch).map(Some)
             }
             UploadStep::Done if has_sync_request => self
@@ -277,8 +295,21 @@ impl Device {
     fn is_upload_window_full(&self, batch: &Batch) -> bool {
         // Later writes in flight wait for `batch` on the server, so they would never free the window.
         let is_awaited = batch.in_flight_ids.len() < self.in_flight.len();
-        let uploads = self.iterate_exchanges().filter(|call| call.has_undecided_write());
-        !is_awaited && uploads.count() >= MAX_IN_FLIGHT_UPLOAD_COUNT
+        !is_awaited && self.count_uploads() >= self.window.max_request_count
+    }
+
+    /// Returns whether the new `entry` probably has to wait for the outcome of an earlier write.
+    pub fn may_hold_write(&self, entry: &OutboxEntry) -> bool {
+        let undecided_count = self.state.get_undecided_entry_count();
+        let has_long_prelude = self.state.get_live_entry_count() > MAX_PIPELINED_PRELUDE_COUNT;
+        self.in_flight.len() < undecided_count
+            || self.count_uploads() >= self.window.max_request_count
+            || self.window.max_dependent_count.is_some_and(|max_count| undecided_count > max_count)
+            || (entry.needs_recording() && undecided_count > 0 && has_long_prelude)
+    }
+
+    fn count_uploads(&self) -> usize {
+        self.iterate_exchanges().filter(|call| call.has_undecided_write()).count()
     }
 
     fn iterate_exchanges(&self) -> impl Iterator<Item = &ExchangeCall> {
@@ -426,6 +457,10 @@ impl Device {
         if is_offline {
             self.abort_all(&describe_offline());
             self.state.get_cache().save_working_set();
+            // The writes of the next wake have nothing to do with the conflicts of this one.
+            if self.state.get_undecided_entry_count() + self.state.get_failed_entry_count() == 0 {
+                self.window = WriteWindow::default();
+            }
         }
         (self.is_offline, self.is_unreachable) = (is_offline, false);
         self.reset_backoff();
@@ -456,7 +491,14 @@ impl Device {
 
     fn record_failure(&mut self, error: Error) {
         if error.kind.is_transient() {
-            self.undelayed_failure = Some(error.clone());
+            // Of several failures before the next poll, the longest requested delay counts.
+            if self
+                .undelayed_failure
+                .as_ref()
+                .is_none_or(|other| other.retry_after_ms <= error.retry_after_ms)
+            {
+                self.undelayed_failure = Some(error.clone());
+            }
         }
         let failure_count = self.failure.as_ref().map_or(0, |(count, _)| *count);
         self.failure = Some((failure_count + 1, error));

@@ -29,6 +29,7 @@ use crate::{
     journal::{Journal, StoredContent},
     read_tokens::{Successor, Successors},
     recent_outcomes::RecentOutcomes,
+    recording_base::RecordingBase,
     rowid_slot::RowidSlot,
     script_file::StoredScript,
     store::DeviceStore,
@@ -67,6 +68,8 @@ pub(crate) struct Content {
     pub void_rows: Vec<(TransactionId, ShownRow)>,
     /// The names that exceeded [`MAX_VOID_ROW_COUNT`].
     pub void_values: VoidValues,
+    /// Replaced by each move. It may have no unrecorded entry left.
+    pub recording_base: Option<RecordingBase>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,6 +108,8 @@ pub(crate) enum Change {
     RowsVoided(TransactionId, Vec<ShownRow>),
     VoidRowsReported(Vec<(TransactionId, ShownRow)>),
     VoidValuesReported(Vec<ShownRow>),
+    /// Precedes `Moved`.
+    RecordingBaseStored(Option<Box<RecordingBase>>),
 }
 
 impl Content {
@@ -117,6 +122,7 @@ impl Content {
                 self.is_reset_due = false;
                 (self.identity, self.snapshot, self.lease_id) = (None, None, None);
                 self.other_leases.clear();
+                self.recording_base = None;
                 (self.latest_seen_snapshot, self.first_lsn) = (None, None);
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
                 (self.recent_outcomes, self.void_rows, self.void_values) = Default::default();
@@ -146,7 +152,7 @@ impl Content {
             }
             Change::EntryStored(entry) => {
                 if !entry.is_live() {
-                    self.token_successors.remove_write(entry.get_id());
+                    self.forget_failed_write(entry.get_id());
                 }
                 self.entries.insert_entry(*entry);
             }
@@ -167,7 +173,7 @@ impl Content {
                         self.apply_change(Change::SnapshotSeen(snapshot))
                     }
                     EntryState::Unchanged { .. } => {}
-                    _ => self.token_successors.remove_write(id),
+                    _ => self.forget_failed_write(id),
                 }
                 self.entries.update_entry(id, |entry| entry.state = state);
                 self.remove_included_entries();
@@ -190,6 +196,7 @@ impl Content {
             }
             Change::VoidRowsReported(rows) => self.void_rows.retain(|row| !rows.contains(row)),
             Change::VoidValuesReported(rows) => self.void_values.remove_rows(&rows),
+            Change::RecordingBaseStored(base) => self.recording_base = base.map(|base| *base),
             Change::EntryRemoved(id) => self.entries.remove_entry(id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
             Change::Pinned(name, None) => drop(self.pins.remove(&name)),
@@ -199,6 +206,13 @@ impl Content {
             }
             Change::RowidsAllocated(allocator) => self.rowid_slot.allocator = allocator,
             Change::TokenSucceeded(successor) => self.token_successors.add_successor(successor),
+        }
+    }
+
+    fn forget_failed_write(&mut self, id: TransactionId) {
+        self.token_successors.remove_write(id);
+        if let Some(base) = &mut self.recording_base {
+            base.writes.retain(|write| write.id != id);
         }
     }
 
@@ -312,7 +326,8 @@ impl Ledger {
             return;
         }
         let others = (&self.pins, &self.token_successors, &self.recent_outcomes, &self.void_rows);
-        let other_bytes = lazypage_core::count_message_bytes(&(others, &self.void_values));
+        let other_bytes =
+            lazypage_core::count_message_bytes(&(others, &self.void_values, &self.recording_base));
         if length / 4 > self.entries.get_index().memory_bytes + other_bytes as u64 {
             // After a failure, the next change writes a checkpoint.
             let _ = self.journal.write_checkpoint(&self.content);

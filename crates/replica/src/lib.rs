@@ -27,6 +27,7 @@ mod platform;
 mod read_tokens;
 mod recent_outcomes;
 mod reclaim;
+mod recording_base;
 mod replacement;
 mod reply_size;
 mod retry;
@@ -43,6 +44,7 @@ mod version1;
 mod version2;
 mod version3;
 mod void_values;
+mod window;
 mod working_set;
 
 pub use backoff::Backoff;

@@ -5,7 +5,8 @@
 //! - An entry leaves only when it is committed, or when the application retries or discards it.
 //! - Only the server refuses an entry, since another copy of the replica may have committed it. An
 //!   entry that cannot succeed here is cancelled: the server records a refusal for its id, or
-//!   returns the outcome that the id already has.
+//!   returns the outcome that the id already has. The exception is an unsent entry that requires one
+//!   with a recorded conflict ([`ReplicaState::block_unsent_dependents`]).
 //! - An entry that requires one that is not live is not live either, unless it is committed.
 
 use std::sync::Arc;

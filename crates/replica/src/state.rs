@@ -139,7 +139,8 @@ impl ReplicaState {
     }
 
     fn iterate_held_lsns(&self) -> impl Iterator<Item = Lsn> {
-        self.holds.iter().filter_map(Weak::upgrade).map(|lsn| *lsn)
+        let base_lsn = self.get_recording_base().map(|base| base.snapshot.id.lsn);
+        self.holds.iter().filter_map(Weak::upgrade).map(|lsn| *lsn).chain(base_lsn)
     }
 
     /// Returns the leases that neither the replica, a transaction nor a sync attempt needs.

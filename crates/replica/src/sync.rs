@@ -300,8 +300,8 @@ impl ReplicaState {
 
     /// Returns whether the outbox permits the move of `attempt`.
     pub fn can_finish_sync(&self, attempt: &SyncAttempt) -> bool {
-        self.ledger.entries.get_index().unrecorded.is_empty()
-            && self.iterate_awaited_entries(attempt).next().is_none()
+        self.iterate_awaited_entries(attempt).next().is_none()
+            && (!self.has_unrecorded_entry_on_snapshot() || self.build_recording_base().is_some())
     }
 
     /// Returns whether `attempt` may end at its rows, and so before its pages have arrived.
@@ -339,7 +339,20 @@ impl ReplicaState {
                 .record_sync_bytes(transfer.received_bytes.min(LEARNED_BYTE_LIMIT as usize) as u32);
         }
         self.cache.sync()?;
-        self.ledger.commit_changes(vec![Change::Moved { snapshot, lease_id: *lease_id }])?;
+        let mut changes = Vec::new();
+        if self.get_recording_base().is_none() {
+            // Without a new snapshot, the unrecorded entries stay in the current view.
+            let is_new = self.get_snapshot() != Some(snapshot);
+            let base = is_new.then(|| self.build_recording_base()).flatten();
+            if is_new && base.is_none() && self.has_unrecorded_entry_on_snapshot() {
+                bail!(Unavailable, "a queued write still needs the snapshot {:?}", self.get_lsn());
+            }
+            if base.is_some() || (is_new && self.ledger.recording_base.is_some()) {
+                changes.push(Change::RecordingBaseStored(base.map(Box::new)));
+            }
+        }
+        changes.push(Change::Moved { snapshot, lease_id: *lease_id });
+        self.ledger.commit_changes(changes)?;
         drop(transfer);
         self.reclaim_space();
         Ok(snapshot)

@@ -11,7 +11,11 @@ use lazypage_core::{
     wire::{Write, WriteBody, WriteGuard, WriteRef},
 };
 
-use crate::{OutboxEntry, PageWrite, ReplicaState, ledger::Change};
+use crate::{
+    OutboxEntry, PageWrite, ReplicaState,
+    ledger::Change,
+    recording_base::{BaseWrite, RecordingBase},
+};
 
 /// A request is useless until it has arrived whole, so a batch must fit a short wake.
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -25,6 +29,8 @@ const MAX_IN_FLIGHT_WRITE_COUNT: usize = limits::MAX_REQUIRED_WRITES;
 /// The earlier writes that are uploaded again so that a write can be recorded in its own exchange.
 const MAX_PRELUDE_COUNT: usize = 64;
 const MAX_PRELUDE_BYTES: usize = 128 << 10;
+/// A batch with a longer prelude waits for the requests in flight, so that more writes share one run of it.
+pub(crate) const MAX_PIPELINED_PRELUDE_COUNT: usize = 3;
 
 /// The next step towards an empty outbox.
 #[derive(Debug)]
@@ -52,12 +58,18 @@ type Prelude = Vec<(Option<WriteRef>, Arc<Script>)>;
 pub(crate) struct Batch {
     /// In outbox order.
     pub ids: Vec<TransactionId>,
+    /// The sequence of the first of them.
+    pub first_sequence: u64,
     /// Whether every other undecided entry is in flight.
     pub is_last: bool,
+    /// The next entry, if it is held back by the window or for its recording.
+    pub held_sequence: Option<u64>,
     /// The positions in `ids` of the entries whose expectations the server derives.
     pub record_indexes: Vec<u16>,
-    /// If there are any, the live entries before the batch.
+    /// If there are any, the entries before the batch that their snapshot lacks.
     pub record_prelude: Prelude,
+    /// That snapshot.
+    pub record_lsn: Option<Lsn>,
     /// The write in flight that the first one waits for.
     pub after: Option<WriteRef>,
     /// The earlier writes in flight.
@@ -74,6 +86,11 @@ pub(crate) struct UploadStatus<'a> {
     pub isolated_sequence: u64,
     /// The device has failed to record the entries up to this sequence, so the server does.
     pub unrecordable_sequence: u64,
+    /// Whether a sync that follows an outcome is on its way.
+    pub is_sync_arriving: bool,
+    /// See [`crate::window::WriteWindow`].
+    pub max_dependent_count: Option<usize>,
+    pub permits_prelude: &'a dyn Fn(u64) -> bool,
 }
 
 impl ReplicaState {
@@ -86,7 +103,14 @@ impl ReplicaState {
         let (mut overtaken, mut overtaken_accesses) = (HashSet::new(), ScriptAccesses::EMPTY);
         let mut value_bytes = 0;
         let (mut byte_count, mut obstacle) = (0, None);
+        let (mut dependent_count, mut held_sequence, mut record_lsn) = (0, None, None);
         for entry in self.iterate_undecided_entries() {
+            // Another commit between two `strict` writes would make the second one stale.
+            let is_limited = status.max_dependent_count.is_some()
+                && entry.is_queued()
+                && entry.pages.is_none()
+                && self.iterate_requirements(entry).any(OutboxEntry::is_queued);
+            dependent_count += usize::from(is_limited);
             if status.in_flight.contains(&entry.get_id()) {
                 if !batch.is_empty() {
                     break;
@@ -117,6 +141,18 @@ impl ReplicaState {
                 });
                 break;
             }
+            if is_limited && Some(dependent_count) > status.max_dependent_count {
+                (obstacle, held_sequence) = (Some(UploadStep::Wait), Some(entry.sequence));
+                break;
+            }
+            if entry.needs_recording() {
+                // An exchange records all its writes on one snapshot.
+                let lsn = self.get_record_lsn(entry.sequence);
+                if *record_lsn.get_or_insert(lsn) != lsn {
+                    held_sequence = Some(entry.sequence);
+                    break;
+                }
+            }
             byte_count += entry.count_exchange_bytes();
             value_bytes += entry.count_staged_value_bytes();
             let is_full = batch.first().is_some_and(|first| {
@@ -136,11 +172,32 @@ impl ReplicaState {
         {
             return UploadStep::Record;
         }
-        let Some((record_indexes, record_prelude)) =
-            self.plan_inline_recording(&batch, !overtaken.is_empty(), status)
-        else {
-            return UploadStep::Record;
-        };
+        // Later writes in flight wait for this batch on the server.
+        let is_awaited = earlier.len() < status.in_flight.len();
+        let may_wait = !is_awaited && (!earlier.is_empty() || status.is_sync_arriving);
+        if may_wait
+            && batch.iter().any(|entry| entry.needs_recording())
+            && self
+                .iterate_live_entries()
+                .nth(MAX_PIPELINED_PRELUDE_COUNT)
+                .is_some_and(|entry| entry.sequence < batch[0].sequence)
+        {
+            return UploadStep::Wait;
+        }
+        let mut recording =
+            self.plan_inline_recording(&batch, held_sequence, !overtaken.is_empty(), status);
+        // New writes must not keep those that the device has just recorded from being sent.
+        let recorded_count = (batch.iter())
+            .take_while(|entry| {
+                entry.sequence <= status.unrecordable_sequence && !entry.needs_recording()
+            })
+            .count();
+        if recording.is_none() && recorded_count > 0 {
+            held_sequence = batch.get(recorded_count).map(|entry| entry.sequence).or(held_sequence);
+            batch.truncate(recorded_count);
+            recording = Some(Default::default());
+        }
+        let Some((record_indexes, record_prelude)) = recording else { return UploadStep::Record };
         if batch.is_empty() {
             return obstacle.unwrap_or(UploadStep::Done);
         }
@@ -166,7 +223,10 @@ impl ReplicaState {
         let undecided_count = self.ledger.entries.get_index().undecided.len();
         UploadStep::Send(Batch {
             ids: batch.iter().map(|entry| entry.get_id()).collect(),
+            first_sequence: batch[0].sequence,
+            held_sequence,
             is_last: status.in_flight.len() + batch.len() >= undecided_count,
+            record_lsn: record_indexes.first().and(record_lsn.flatten()),
             record_indexes,
             record_prelude,
             after: earlier.last().map(|entry| entry.reference),
@@ -175,16 +235,18 @@ impl ReplicaState {
     }
 
     /// Returns the positions and the prelude with which the exchange of `batch` records its own
-    /// entries. That must be all that need it, so that each is recorded while the entries before it
-    /// are live, whatever their outcome will be.
+    /// entries. That must be all that need it before `held_sequence`, so that each is recorded while
+    /// the entries before it are live. `deferral.rs` covers the later ones.
     fn plan_inline_recording(
         &self,
         batch: &[&OutboxEntry],
+        held_sequence: Option<u64>,
         has_overtaken: bool,
         status: &UploadStatus,
     ) -> Option<(Vec<u16>, Prelude)> {
         let entries = &self.ledger.entries;
-        let unrecorded = entries.select_entries(entries.get_index().unrecorded.iter());
+        let unrecorded = entries.get_index().unrecorded.range(..held_sequence.unwrap_or(u64::MAX));
+        let unrecorded = entries.select_entries(unrecorded);
         let Some(last) = unrecorded.rev().find(|it| !status.in_flight.contains(&it.get_id()))
         else {
             return Some(Default::default());
@@ -196,11 +258,23 @@ impl ReplicaState {
         let has_later_commit = batch.first().is_some_and(|first| {
             entries.get_index().committed.iter().any(|(_, sequence)| *sequence > first.sequence)
         });
+        let first_unrecorded = batch.iter().find(|entry| entry.needs_recording());
+        let base = self.get_recording_base().filter(|base| {
+            first_unrecorded.is_some_and(|entry| entry.sequence < base.end_sequence)
+        });
+        let first_sequence = match base {
+            Some(base) => base.writes.first().map(|write| write.sequence),
+            None => self.iterate_live_entries().next().map(|entry| entry.sequence),
+        };
         let is_possible = !has_overtaken
+            && first_sequence.is_none_or(status.permits_prelude)
             && !has_later_commit
             && batch.iter().any(|entry| entry.sequence == last.sequence)
             && recorded.all(|entry| !entry.is_queued() || is_plain_script(entry));
-        let prelude = batch.first().and_then(|first| self.collect_prelude(Some(first.get_id())));
+        let prelude = batch.first().and_then(|first| match base {
+            Some(base) => Some(self.collect_base_prelude(base, first.sequence)),
+            None => self.collect_prelude_before(first.sequence),
+        });
         // The device has failed to record them, so the server does with the writes that fit.
         let prelude = match last.sequence <= status.unrecordable_sequence {
             true => prelude.unwrap_or_default(),
@@ -212,11 +286,26 @@ impl ReplicaState {
         Some((indexes, prelude))
     }
 
+    /// Returns the writes of `base` before `end_sequence`.
+    fn collect_base_prelude(&self, base: &RecordingBase, end_sequence: u64) -> Prelude {
+        let describe_write = |write: &BaseWrite| {
+            let queued = self.find_entry(write.id).filter(|entry| entry.is_queued());
+            (queued.map(|entry| entry.reference), write.script.clone())
+        };
+        let earlier = base.writes.iter().take_while(|write| write.sequence < end_sequence);
+        earlier.map(describe_write).collect()
+    }
+
     /// Returns the scripts of the live entries before `id`, or of all, unless they are too many to
     /// upload again.
     pub fn collect_prelude(&self, id: Option<TransactionId>) -> Option<Prelude> {
-        let end = id.and_then(|id| self.find_entry(id)).map_or(u64::MAX, |entry| entry.sequence);
-        let earlier = self.iterate_live_entries().take_while(|entry| entry.sequence < end);
+        let entry = id.and_then(|id| self.find_entry(id));
+        self.collect_prelude_before(entry.map_or(u64::MAX, |entry| entry.sequence))
+    }
+
+    /// Like [`Self::collect_prelude`], for the entries before `end_sequence`.
+    pub(crate) fn collect_prelude_before(&self, end_sequence: u64) -> Option<Prelude> {
+        let earlier = self.iterate_live_entries().take_while(|entry| entry.sequence < end_sequence);
         let earlier: Vec<&OutboxEntry> = earlier.take(MAX_PRELUDE_COUNT + 1).collect();
         let count_bytes = |entry: &&OutboxEntry| {
             entry.byte_count.max(entry.get_extent().map_or(0, |it| it.count_value_bytes() as usize))
@@ -238,7 +327,8 @@ impl ReplicaState {
     /// applied: they are committed, and nobody else's commit lies between them.
     pub(crate) fn find_equivalent_lsn(&self, batch: &Batch) -> Option<Lsn> {
         let mut prelude = self.iterate_live_entries().take(batch.record_prelude.len());
-        prelude.try_fold(self.get_lsn()?, |lsn, entry| {
+        let record_lsn = batch.record_lsn.filter(|lsn| Some(*lsn) == self.get_lsn())?;
+        prelude.try_fold(record_lsn, |lsn, entry| {
             entry.get_commit().map(|commit| commit.lsn).filter(|&next_lsn| next_lsn == lsn + 1)
         })
     }

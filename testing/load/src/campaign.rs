@@ -89,6 +89,10 @@ fn run_seed(options: &CampaignOptions, seed: u64, totals: &Mutex<CampaignReport>
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("run").arg(&options.workload).args(["--mode", &mode, "--seed", &seed.to_string()]);
     command.args(FAULT_ARGUMENTS.split_whitespace());
+    if mode == Mode::Checked.get_name() {
+        // The faults can leave contended writers too little time.
+        command.arg("--overload-test");
+    }
     if seed.is_multiple_of(2) {
         command.args(SMALL_CACHE_ARGUMENTS.split_whitespace());
     }

@@ -149,6 +149,9 @@ pub struct Variations {
     /// integrity_check, which read every page.
     #[arg(long)]
     pub skip_integrity_check: bool,
+    /// Unresolved writes do not fail the run, since the load exceeds the cluster's capacity.
+    #[arg(long)]
+    pub overload_test: bool,
 }
 
 /// Where the setup keeps its files.

@@ -264,9 +264,11 @@ impl Report {
             let end_s = (fault.at_s + fault.duration_s).min(duration_s);
             fault.max_commit_gap_ms = compute_max_gap_ms(&times_s, fault.at_s as f32, end_s as f32);
         }
-        let has_unresolved_script = |(name, group): (&String, &GroupReport)| {
+        // `strict` writers of one database share a limit of one commit per round trip.
+        let has_unexpected_backlog = |(name, group): (&String, &GroupReport)| {
             group.counters.unresolved_write_count > 0
-                && options.get_group_mode(name) == Mode::Script
+                && options.get_group_mode(name) != Mode::Strict
+                && !options.variations.overload_test
         };
         let mut variations = options.variations.list_in_use();
         if measurements.earlier_run_count > 0 {
@@ -280,7 +282,7 @@ impl Report {
             duration_s,
             load_start_unix_s: measurements.load_start_unix_s,
             variations,
-            passed: load.violations.total_count == 0 && !groups.iter().any(has_unresolved_script),
+            passed: load.violations.total_count == 0 && !groups.iter().any(has_unexpected_backlog),
             violations: load.violations.messages.clone(),
             violation_count: load.violations.total_count,
             unresolved_write_count,

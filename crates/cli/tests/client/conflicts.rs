@@ -512,6 +512,8 @@ fn dependent_that_is_being_cancelled_is_told_committed_only_for_its_own_resoluti
     let edits: Vec<_> = edits.iter().map(String::as_str).collect();
     let rival_sql = "UPDATE job SET status = 'cancelled' WHERE id = 1";
     let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, rival_sql);
+    // A new process has no write window yet, so it sends all edits at once.
+    let device = volume.copy_device(&device);
     let id = device.retry_write(get_only_conflict(&device).transaction_id).unwrap();
     device.link.take_operations();
     device.link.set_policy(move |operation| match operation {

@@ -19,4 +19,5 @@ mod settings;
 mod supplied_ids;
 mod support;
 mod uploads;
+mod write_window;
 mod writes;

@@ -95,7 +95,11 @@ impl Engine {
                 let result = engine.record_outbox();
                 #[cfg(not(feature = "sql"))]
                 let result = Ok(());
-                self.update(|shared| shared.handle_writes_recorded(result));
+                self.update(|shared| {
+                    // On a partial view, the next writes would lack their recordings too.
+                    shared.cached_view.take_if(|view| result.is_ok() && view.progress.is_partial);
+                    shared.handle_writes_recorded(result)
+                });
             }
             Task::TracePins { snapshot, pages } => {
                 let result = engine.refresh_pins(snapshot, pages);

@@ -145,6 +145,37 @@ impl Engine {
         self.build_view(Purpose::Record).map(drop)
     }
 
+    /// Records the entries that were made before the replica's last move. Returns the sequence that
+    /// follows them.
+    fn record_on_earlier_snapshot(self: &Arc<Self>) -> Result<u64> {
+        let mut shared = self.lock_current();
+        let Some(base) = shared.state.get_recording_base().cloned() else {
+            return Ok(shared.state.get_first_recordable_sequence());
+        };
+        let mut view = View::create_at(&mut shared, base.snapshot);
+        view.first_recordable_sequence = 0;
+        let may_fetch = !shared.is_offline;
+        drop(shared);
+        let mut session = Session::open(self, view, may_fetch)?;
+        for write in base.writes {
+            let shared = self.lock();
+            let entry =
+                shared.state.find_entry(write.id).filter(|entry| entry.is_queued()).cloned();
+            let script = entry.as_ref().map(|entry| shared.state.load_script(entry));
+            let is_applied = shared.state.precedes_recordings(write.id);
+            drop(shared);
+            match entry.zip(script) {
+                Some((entry, script)) => {
+                    let script = script.unwrap_or(Some(write.script));
+                    session.replay_entry(&entry, script, Purpose::Record)?
+                }
+                None if is_applied => session.replay_prelude_write(&write.script)?,
+                None => {}
+            }
+        }
+        Ok(base.end_sequence)
+    }
+
     fn build_view(self: &Arc<Self>, purpose: Purpose) -> Result<View> {
         self.build_view_up_to(purpose, u64::MAX)
     }
@@ -152,7 +183,16 @@ impl Engine {
     /// Replays no entry after `max_sequence`.
     fn build_view_up_to(self: &Arc<Self>, purpose: Purpose, max_sequence: u64) -> Result<View> {
         'restart: loop {
+            let base_end_sequence = (purpose == Purpose::Record)
+                .then(|| self.record_on_earlier_snapshot())
+                .transpose()?;
             let mut shared = self.lock_current();
+            // A move has left further entries on an earlier snapshot.
+            if base_end_sequence
+                .is_some_and(|sequence| sequence < shared.state.get_first_recordable_sequence())
+            {
+                continue;
+            }
             let cached = shared.cached_view.take_if(|_| purpose == Purpose::Extend);
             let cached = cached.filter(|view| view.is_current(&shared.state));
             let is_cached = cached.is_some();
@@ -291,12 +331,31 @@ impl Session {
         }
     }
 
+    /// Returns whether a run of `entry` on this view could differ from its recording.
+    fn needs_earlier_snapshot(&mut self, entry: &OutboxEntry) -> bool {
+        entry.needs_recording() && entry.sequence < self.get_view().first_recordable_sequence
+    }
+
+    /// Runs a write without recording it, as the servers do in a prelude.
+    fn replay_prelude_write(&mut self, script: &Arc<Script>) -> Result<()> {
+        let options = RunOptions {
+            skip_row_guards: true,
+            discard_rows: true,
+            is_bounded: true,
+            ..RunMode::Replay.into()
+        };
+        match self.run_script(script, options) {
+            Err(error) if is_terminal_error(&error) => Ok(()),
+            result => self.apply_changes(result?.changes.as_ref()),
+        }
+    }
+
     /// Returns whether the write has run.
     fn replay_script(&mut self, entry: &OutboxEntry, script: Arc<Script>) -> Result<bool> {
         if self.get_view().progress.is_unreadable {
             return Ok(false);
         }
-        if !entry.is_opaque {
+        if !entry.is_opaque && !self.needs_earlier_snapshot(entry) {
             self.allow_partial_writes();
             match self.run_entry(entry, &script) {
                 Ok(mut execution) if self.is_run_showable(entry, &script, &execution) => {
@@ -422,8 +481,12 @@ impl Session {
     /// Returns whether the write has run. Without one that fails, later ones can only conflict.
     fn record_entry(&mut self, entry: &OutboxEntry, script: Arc<Script>) -> Result<bool> {
         let (engine, id) = (self.get_reader().engine.clone(), entry.get_id());
-        if !engine.lock().state.find_entry(id).is_some_and(OutboxEntry::is_live) {
+        if !engine.lock().state.precedes_recordings(id) {
             return Ok(false);
+        }
+        if self.needs_earlier_snapshot(entry) {
+            // Its recording has exceeded a limit, and is left to the servers.
+            return self.replay_prelude_write(&script).map(|()| true);
         }
         let result = match entry.needs_recording() {
             true => self.run_script(

@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::{Error, ErrorReason, TransactionId, error, script::Script};
+use lazypage_core::{Error, ErrorKind, ErrorReason, TransactionId, error, script::Script};
 use serde::{Deserialize, Serialize};
 
 use super::Footprint;
-use crate::{EntryState, OutboxEntry, ReplicaState, ledger::Change};
+use crate::{EntryState, OutboxEntry, ReplicaState, entry::is_rowid_collision, ledger::Change};
 
 /// The sequences of the entries that one entry requires, ascending. Some may have left the outbox.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -155,6 +155,44 @@ impl ReplicaState {
                 self.ledger.append_change(Change::EntryDecided(id, state));
                 causes.push((id, sequence));
             }
+        }
+    }
+
+    /// Refuses the unsent dependents of `id` without asking the servers, if those have recorded a conflict
+    /// for `id`. Otherwise each conflict would cost the servers one record for each write of a backlog.
+    ///
+    /// Every copy of the replica that has such a write also has its requirements, and gets the same conflict.
+    /// So only the application's retry can apply it, and that keeps its id.
+    pub(crate) fn block_unsent_dependents(&mut self, id: TransactionId) {
+        let is_conflict = |entry: &OutboxEntry| {
+            matches!(
+                &entry.state,
+                EntryState::Refused { error, is_recorded: true }
+                    if error.kind == ErrorKind::Conflict && !is_rowid_collision(error)
+            )
+        };
+        if !self.find_entry(id).is_some_and(is_conflict) {
+            return;
+        }
+        let is_blocked_in_every_copy = |entry: &OutboxEntry| {
+            entry.is_blocked_by_requirement()
+                && entry.footprint.has_final_requirements
+                && !entry.reference.is_supplied
+                && !entry.is_opaque
+                && !entry.may_be_cancelled
+                && entry.origin.unconfirmed_id.is_none()
+        };
+        let dependents = self.collect_dependents(&[id], is_blocked_in_every_copy).into_iter();
+        // The original of a restored replica may have sent any entry that was stored at its opening.
+        let unsent =
+            dependents.filter(|entry| !entry.is_sent && entry.sequence >= self.first_new_sequence);
+        let refusals = unsent.filter_map(|entry| match &entry.state {
+            EntryState::Cancelling(error) => Some((entry.get_id(), error.clone())),
+            _ => None,
+        });
+        for (id, error) in Vec::from_iter(refusals) {
+            let error = error.with_transaction_id(id);
+            self.fail_entry(id, EntryState::Refused { error, is_recorded: false });
         }
     }
 

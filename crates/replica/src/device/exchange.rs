@@ -52,8 +52,10 @@ pub(super) struct ExchangeCall {
     queued_ids: Vec<TransactionId>,
     undecided_ids: Vec<TransactionId>,
     write_count: usize,
-    /// The replica's snapshot when the request was built, on which the server records writes.
+    /// The snapshot on which the server records writes.
     record_lsn: Option<Lsn>,
+    /// The sequence of its first write if it has a prelude, and otherwise 0.
+    pub prelude_end_sequence: u64,
     released_leases: Vec<LeaseId>,
     sync: Option<RunningSync>,
     has_outcome: bool,
@@ -133,14 +135,19 @@ impl Device {
         let lsn = self.state.get_lsn().unwrap_or(0);
         let has_arriving_pages = !self.list_arriving_pages(lsn).is_empty();
         // Until the replica moves, each further write would upload this prelude, and the server
-        // would run it.
+        // would run it. A move does not shorten the preludes of the writes that are already held back.
+        let is_held = batch.held_sequence.is_some();
         let has_growing_prelude = !batch.record_prelude.is_empty()
+            && !is_held
             && !has_arriving_pages
             && kinds.iter().all(|kind| *kind == SyncKind::IfRefused);
         if kinds.len() >= MAX_IMPLICIT_SYNC_COUNT && !has_growing_prelude {
             return None;
         }
-        let live_count = self.state.get_live_entry_count();
+        let live_count = match is_held {
+            true => self.state.ledger.entries.get_index().committed.len() + batch.ids.len(),
+            false => self.state.get_live_entry_count(),
+        };
         if self.state.has_large_pins() {
             let is_due = live_count > MAX_UNSYNCED_WRITE_COUNT_WITH_LARGE_PINS;
             return is_due.then_some(SyncKind::Implicit);
@@ -169,16 +176,22 @@ impl Device {
             .then_some(SyncKind::IfRefused)
     }
 
+    /// Returns a requested sync that needs no write after `batch`. It does not wait for the writes
+    /// that were submitted after it, since there may always be some.
+    pub(super) fn find_carried_request(&self, batch: &Batch) -> Option<SyncId> {
+        let end_sequence = if batch.is_last { u64::MAX } else { batch.held_sequence? };
+        self.syncs.find_unstarted_request(end_sequence)
+    }
+
     /// Builds the exchange of `batch`, which may be empty.
     pub(super) fn build_exchange(
         &mut self,
         platform: &dyn Platform,
         batch: &Batch,
     ) -> Result<Call> {
-        let first = batch.ids.first().and_then(|&id| self.state.find_entry(id));
-        let is_isolated = first.is_some_and(|entry| entry.sequence <= self.isolated_sequence);
-        let may_sync = batch.is_last && !is_isolated;
-        let sync_kind = match self.syncs.find_unstarted_request().filter(|_| may_sync) {
+        let is_isolated = !batch.ids.is_empty() && batch.first_sequence <= self.isolated_sequence;
+        let may_sync = (batch.is_last || batch.held_sequence.is_some()) && !is_isolated;
+        let sync_kind = match self.find_carried_request(batch).filter(|_| may_sync) {
             Some(id) => Some(SyncKind::Requested(id)),
             None => may_sync.then(|| self.choose_implicit_sync(batch)).flatten(),
         };
@@ -223,7 +236,7 @@ impl Device {
         }
         self.read_pattern.has_read_since_sync &=
             request.as_ref().is_none_or(|it| it.only_if_refused);
-        let is_recording = !batch.record_indexes.is_empty();
+        let record_lsn = batch.record_lsn.or(self.state.get_lsn());
         let known_snapshot = self.state.get_latest_known_snapshot();
         let exchange = Exchange {
             // A sync names the replica's own snapshot anyway.
@@ -238,9 +251,9 @@ impl Device {
             sync: request,
             released_leases: released_leases.clone(),
             record_indexes: batch.record_indexes.clone(),
-            record_lsn: self.state.get_lsn().unwrap_or(0),
+            record_lsn: record_lsn.unwrap_or(0),
             record_prelude: prelude.map(|(reference, it)| (*reference, it.to_wire())).collect(),
-            record_equivalent_lsn: self.state.find_equivalent_lsn(batch).filter(|_| is_recording),
+            record_equivalent_lsn: self.state.find_equivalent_lsn(batch),
         };
         let reserves_on_refusal = exchange.reserve.as_ref().is_some_and(|it| it.only_if_refused);
         for &id in &batch.ids {
@@ -250,7 +263,12 @@ impl Device {
             queued_ids,
             undecided_ids: batch.ids.clone(),
             write_count: batch.ids.len(),
-            record_lsn: self.state.get_lsn(),
+            record_lsn,
+            prelude_end_sequence: if batch.record_prelude.is_empty() {
+                0
+            } else {
+                batch.first_sequence
+            },
             released_leases,
             sync,
             has_outcome: false,
@@ -278,6 +296,9 @@ impl Device {
                     call.has_outcome = true;
                     call.has_refusal |= matches!(outcome, Outcome::Refused(_));
                     call.may_wait_for_grant |= call.reserves_on_refusal && call.has_refusal;
+                    if !call.has_undecided_write() && !call.has_undecided_frame {
+                        self.window.record_answered_request(call.prelude_end_sequence);
+                    }
                     self.apply_or_defer_outcome(id, outcome);
                 }
                 if call.undecided_ids.is_empty() && !call.has_refusal && !call.has_undecided_frame {
@@ -339,7 +360,12 @@ impl Device {
                 self.state.cache_staged_pages(&pages.clone());
             }
         }
+        let may_have_held_writes = self.window.max_dependent_count.is_some();
+        self.window.record_outcome(&outcome);
         self.state.apply_outcome(id, outcome);
+        if may_have_held_writes {
+            self.state.block_unsent_dependents(id);
+        }
     }
 
     /// Cancels a write that the server cannot decide, so that it does not hold up the others. One
@@ -357,19 +383,26 @@ impl Device {
             }
             Blocked => {}
             NotResident => self.restage_values(id, error),
-            SnapshotExpired => self.cancel_unrecorded_writes(&error),
+            SnapshotExpired => self.cancel_unrecorded_writes(id, &error),
             _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
             // A later write has the failure of the first one.
-            _ if is_first => self.record_failure(error),
+            _ if is_first => self.record_upload_failure(error),
             _ => {}
         }
+    }
+
+    fn record_upload_failure(&mut self, error: Error) {
+        self.window.record_failure();
+        self.record_failure(error);
     }
 
     /// Returns whether the write `id` still needs the snapshot of `call`. While the call was in flight,
     /// the device may have recorded the write itself, moved, and released that snapshot's lease.
     fn needs_snapshot(&self, call: &ExchangeCall, id: TransactionId) -> bool {
-        call.record_lsn == self.state.get_lsn()
-            && self.state.find_entry(id).is_some_and(OutboxEntry::lacks_expectations)
+        self.state.find_entry(id).is_some_and(|entry| {
+            entry.lacks_expectations()
+                && call.record_lsn == self.state.get_record_lsn(entry.sequence)
+        })
     }
 
     fn has_earlier_write_in_flight(&self, id: TransactionId) -> bool {
@@ -377,11 +410,14 @@ impl Device {
         ids.take_while(|earlier_id| *earlier_id != id).any(|it| self.in_flight.contains(&it))
     }
 
-    /// Cancels the writes that need the snapshot whose expiry `error` reports. The last comes first,
-    /// so that none is reported as blocked instead.
-    fn cancel_unrecorded_writes(&mut self, error: &Error) {
-        let entries = &self.state.ledger.entries;
-        let unrecorded = entries.select_entries(entries.get_index().unrecorded.iter());
+    /// Cancels the writes that need the snapshot of `id`, whose expiry `error` reports. The last comes
+    /// first, so that none is reported as blocked instead.
+    fn cancel_unrecorded_writes(&mut self, id: TransactionId, error: &Error) {
+        let (state, entries) = (&self.state, &self.state.ledger.entries);
+        let expired_lsn =
+            state.find_entry(id).and_then(|entry| state.get_record_lsn(entry.sequence));
+        let unrecorded = (entries.select_entries(entries.get_index().unrecorded.iter()))
+            .filter(|entry| state.get_record_lsn(entry.sequence) <= expired_lsn);
         for id in Vec::from_iter(unrecorded.rev().map(OutboxEntry::get_id)) {
             self.state.cancel_entry(id, error.clone());
         }
@@ -447,7 +483,7 @@ impl Device {
             [id] if is_rejection(&error) && self.state.cancel_entry(id, error.clone()) => {}
             _ => {
                 call.undecided_ids.iter().for_each(|&id| self.pages.forget_write(id));
-                self.record_failure(error.clone());
+                self.record_upload_failure(error.clone());
             }
         }
         if let Some(sync) = call.sync {

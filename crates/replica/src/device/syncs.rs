@@ -79,12 +79,15 @@ pub(super) struct Syncs {
 }
 
 impl Syncs {
-    pub fn find_unstarted_request(&self) -> Option<SyncId> {
-        self.requests.iter().find(|(_, request)| request.is_unstarted()).map(|(id, _)| *id)
+    /// Returns a request that needs only entries below `end_sequence`.
+    pub fn find_unstarted_request(&self, end_sequence: u64) -> Option<SyncId> {
+        let is_ready =
+            |request: &Request| request.is_unstarted() && request.end_sequence <= end_sequence;
+        self.requests.iter().find(|(_, request)| is_ready(request)).map(|(id, _)| *id)
     }
 
     pub fn has_unstarted_request(&self) -> bool {
-        self.find_unstarted_request().is_some()
+        self.find_unstarted_request(u64::MAX).is_some()
     }
 
     /// Returns `true` once for each request that waits for an upload.

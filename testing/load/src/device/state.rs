@@ -7,8 +7,6 @@
 //! - A write gets a new transaction id only after a final refusal.
 
 mod replies;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -109,9 +107,6 @@ pub struct DeviceState {
     needs_reset: bool,
     is_starting: bool,
     is_waiting: bool,
-    /// The most writes in flight. A conflict blocks all of them, so without a limit the work for a
-    /// backlog grows with the square of its length. Each commit raises it by one.
-    write_window: usize,
     last_error: Option<String>,
 }
 
@@ -132,7 +127,6 @@ impl DeviceState {
             needs_reset: false,
             is_starting: false,
             is_waiting: false,
-            write_window: usize::MAX,
             last_error: None,
         }
     }
@@ -319,7 +313,6 @@ impl DeviceState {
             Connectivity::Queueing if operation.is_uncertain => return None,
             Connectivity::Queueing => Method::Queue,
             _ if needs_retry && position > 0 => return None,
-            _ if position >= self.write_window => return None,
             _ if needs_retry => Method::Retry,
             _ => Method::Submit,
         };

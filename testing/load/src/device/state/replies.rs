@@ -132,9 +132,6 @@ impl DeviceState {
         let is_first_conflict = is_conflict && operation.conflict_count == 0;
         self.log.counters.conflicted_write_count += u64::from(is_first_conflict);
         operation.conflict_count += u32::from(is_conflict);
-        if is_conflict && self.mode == Mode::Checked {
-            self.write_window = 1;
-        }
     }
 
     fn finish_with_error(&mut self, position: usize, error: &Error) {
@@ -155,7 +152,6 @@ impl DeviceState {
             step.result = result;
         }
         if let StepResult::Succeeded { .. } = result {
-            self.write_window = self.write_window.saturating_add(step.is_write.into());
             *self.summary.commit_counts.entry(operation.transaction.name.clone()).or_default() += 1;
             self.log.counters.reordered_write_count += u64::from(step.is_write && position > 0);
         }
