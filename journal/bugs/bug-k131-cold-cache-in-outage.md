@@ -20,3 +20,6 @@ history. This shows that some limit must exist. It does not show that 128 KiB fo
 
 **Tests.** `storage/commit_and_sync_fail_in_storage_outage_with_cold_cache`,
 `storage/leader_elected_in_storage_outage_cannot_commit`. `storage/k131_metadata_above_pin_limit` is expected to fail.
+
+**Release 0.4.0.** A lookup reads one path of an [outcome index](../decisions/outcome-index.md) instead of all filters, and the limit for each volume is 192 KiB.
+The [disk cache](../decisions/persistent-cache.md) also serves metadata in an outage. The argument above still holds for a history that exceeds both caches.

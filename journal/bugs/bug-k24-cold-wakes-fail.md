@@ -1,6 +1,6 @@
 # K24: wakes fail with empty caches
 
-Status: open. Two suspected causes are removed, but the failure at full size was not reproduced
+Status: open. Cold reads are now parallel, but the morning has not been repeated at full size
 
 Found by the developers' load runs ([cold-start.md](../decisions/cold-start.md)).
 
@@ -15,3 +15,7 @@ within 4 s. The load tool lagged by up to 1.8 s on the busy machine, so these ru
 The kernel's page cache stayed warm. The stall of 12 s was not seen.
 
 **Test.** `absent_range_is_not_read_and_does_not_stop_the_reads_of_cached_ones`. No test shows the failed wakes.
+
+**Release 0.4.0.** A script's missing pages are [fetched in parallel](../decisions/speculative-runs.md), and a restart keeps the
+[disk cache](../decisions/persistent-cache.md). One run of `morning.toml` at scale 0.1, with `--cold-caches --object-storage-delay-ms 30`, completed all
+4,001 wakes. The p99 to the first acknowledgement was 1.78 s. Release 0.3.0 also completed that scale, so this run does not show a fix.

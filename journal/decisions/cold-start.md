@@ -104,3 +104,5 @@ alternately, three times each. Before each cold step, all processes restart with
 
 The SQL scan takes 7% longer on average. The node's memory rose by 17% and the stores' fell by more, probably because the read buffers
 moved from the store to the node.
+
+Release 0.4.0 replaces the refill by a [persistent disk cache](persistent-cache.md).

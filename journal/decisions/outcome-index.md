@@ -24,3 +24,19 @@ Nodes stay encoded in memory, at about 7 bytes for each outcome. The limit on a 
 A layer of an earlier release keeps its filters until a merge rewrites it. Such a layer does not grow.
 
 A lookup that finds no entry lets a write apply. So the writer fails unless it has indexed as many outcomes as it has stored.
+
+## Results
+
+`benchmarks/cold-reads/measure_outcome_lookup.py`, one run. These are all layer bytes that the servers read for one write, after a restart with empty caches.
+The figures of 0.3.0 above 0.5 million commits are those of the problem statement, from an earlier run.
+
+| Commits | 0.3.0, supplied id, KB | Supplied id, KB | A device that has never synced, KB | Stored, MB |
+| --- | --- | --- | --- | --- |
+| 0.5 million | 2,883 | 9, 9, 5 | 9 (0.3.0: 2,490) | 39 (0.3.0: 36) |
+| 1 million | 5,900 | 283, 16, 16 | 23 | 78 |
+| 1.5 million | 8,500 | 418, 18, 17 | 18 | 117 |
+
+The first write also reads the volume's pages, at 128 KiB for each miss. A write that needed no lookup read 262 KB in the last two rounds.
+
+**The cost.** In 0.3.0, the first lookup cached all filters, and later ones took 10 ms. Now a lookup of an arbitrary id mostly misses a leaf, and
+takes 40 to 80 ms until the leaves are cached. That concerns a long history whose blocks are in neither cache, and only supplied ids and old writes.

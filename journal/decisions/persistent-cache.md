@@ -24,6 +24,11 @@ bucket reuses names, so it gave rows of the discarded history. It also kept purg
 
 The list of block names and its refill are deleted. Only the chosen options were built.
 
+## Results
+
+In `benchmarks/cold-reads/measure_large_volume.py`, those 1,000 rows now need no GET after a restart. They took 0.5 to 1.7 s in six runs on a busy machine,
+at opt-level 1. A rolling restart during a storage outage no longer stops commits (`replication/k20_remaining_halts`).
+
 ## Limits
 
 - An object of release 0.3.0 or earlier has no hash, so its blocks do not survive a restart. Compaction replaces such objects.

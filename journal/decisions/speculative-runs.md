@@ -45,3 +45,20 @@ the `Halt` instruction looped until the CPU limit. A generated test found that. 
 
 A full-text query, the siblings of a page split, the freelist and an overflow chain still take one round trip for each page that is not in the same 128 KiB.
 The scripts of one request are speculated one after another.
+
+## Results
+
+`benchmarks/cold-reads/measure_large_volume.py`: 2 GB on an S3 mock with a 30 ms delay, and empty caches. The machine was busy. Release 0.3.0 ran once,
+as a release build. The new builds had opt-level 1, and ran three times each. The builds did not alternate.
+
+| | 0.3.0 | Speculative runs | With at most 2 MiB of neighbours for each read |
+| --- | --- | --- | --- |
+| 100 rows, s | 6.98 | 0.43, 0.36, 0.38 | 0.39, 0.36, 0.41 |
+| The same, GETs and MB | 205, 28 | 188, 27 | 201, 16 |
+| An update of 100 rows, s | 6.12 | 0.27, 0.23, 0.27 | 0.24, 0.21, 0.24 |
+| 1,000 rows as the first query, s | Timeout | 1.26, 1.22, 1.45 | 1.22, 1.20, 1.33 |
+| The same, GETs and MB | | 1,820, 198 | 1,890, 86 |
+| 10,000 rows, s | Timeout | 7.6, 7.2, 8.6 | 8.5, 8.5, 7.5 |
+| The same, GETs and MB | | 5,250, 700 | 6,910, 340 |
+
+100 rows are at the roofline. For 10,000 rows, 6,900 GETs with 128 in flight would take 1.6 s. The rest was not profiled.
