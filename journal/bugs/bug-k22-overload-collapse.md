@@ -1,6 +1,6 @@
 # K22: overload collapses
 
-Status: partly fixed. The collapse from a lack of CPU is reproduced, and an attempt in the model failed
+Status: partly fixed. The model recovers, but one overloaded volume still loses goodput and delays others: [volume-admission.md](../decisions/volume-admission.md)
 
 Found by the developers' load runs ([overload.md](../decisions/overload.md)): at twice the morning's load there are fewer commits
 than at normal load.
@@ -42,5 +42,4 @@ complete ones between them can still exclude it. The tests are `rare_waste_of_a_
 
 The load tool's warm-up now repeats a sync that gets `Overloaded`.
 
-**Test of the rest.** Only `node_recovers_at_a_base_load_of_70_percent`, which is expected to fail. The collapse of real processes has
-no deterministic test.
+**Test of the rest.** `benchmarks/overload.py` shows it on real processes. It has no deterministic test.

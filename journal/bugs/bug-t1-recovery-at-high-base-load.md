@@ -1,6 +1,6 @@
 # T1: the model of overload had lost its base load of 70%
 
-Status: partly fixed. The scenarios are restored, and their recovery check is expected to fail after four failed attempts
+Status: fixed. All scenarios recover: see the last section of [volume-admission.md](../decisions/volume-admission.md). This page describes the earlier attempts
 
 Found by a review of changed tests: the base load had been lowered to 50% after its recovery check failed.
 
@@ -19,5 +19,4 @@ in those 10 s, so its queue remains.
 
 The last two need a change of the handshake, and starve a refused device for as long as an overload lasts.
 
-**Tests.** `goodput_stays_near_capacity_under_overload_and_the_node_recovers`, and
-`node_recovers_at_a_base_load_of_70_percent`, which is marked `should_panic`.
+**Test.** `goodput_stays_near_capacity_under_overload_and_the_node_recovers` checks recovery at all three base loads.
