@@ -78,10 +78,12 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 ## The node
 
 - [sandbox](decisions/sandbox.md): Untrusted SQL runs in worker processes, under limits.
+- [shared-pages](decisions/shared-pages.md): Workers read pages from shared memory, and not over a socket.
 - [shared-schemas](decisions/shared-schemas.md): One SQLite connection serves all volumes of a worker, and they share parsed tables.
 - [script-split](decisions/script-split.md): The patched SQLite, its file format and the executor are separate crates.
 - [connection-pool](decisions/connection-pool.md): SQLite connections are pooled by schema.
 - [overload](decisions/overload.md): One controller admits requests, so that an overloaded node keeps serving.
+- [volume-admission](decisions/volume-admission.md): A node admits requests by volume, and checks a write before it runs any SQL.
 - [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.
 - [quic-loop](decisions/quic-loop.md): One loop drives all connections of a QUIC socket.
 - [node-cpu](decisions/node-cpu.md): Work that a node does not need to do.
