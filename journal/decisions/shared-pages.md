@@ -65,6 +65,8 @@ before the node interrupts it.
 
 **Tests.** `cache/tables/tests.rs` generates histories with those events on three page sizes, and checks every page of every snapshot after each step.
 A second test reads while other threads commit and evict. The shard's model also reads shared memory, across flushes, compactions and faults.
+The tests fail without the end of a replaced version, the check of the sequence or that of the table id. They pass if an evicted page is withdrawn
+only after the unlock: that race is too narrow for them, so this rule rests on the argument above.
 
 ## Memory
 A worker kept 32 MiB, and a node had one for each thread, outside every setting. They now share `inline_sql_memory_bytes`.
