@@ -24,7 +24,7 @@ The simulation's workload `backlog` pauses the nodes for 8 to 25 s, while four d
 | With these checks | 39, 52, 9, 15 |
 | Also with an early version of the device's window | 40, 40, and a mean of 3.5 for the last two |
 | Large node caches, with these checks | 12.5, 11.5, 8.9, 7.2 |
-| Large node caches, also with the window; mean of six seeds | 2.9 |
+| Large node caches, also with the final window; mean of 12 seeds | 3.2 |
 
 The first three rows drew node caches of 1 KB to 2 MB, where each page miss repeats a script. That hid the effect of latency, so the workload now has
 large caches. Its bound is 6.

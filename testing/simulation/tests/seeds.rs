@@ -143,6 +143,12 @@ fn resolutions_store_the_merge_of_both_devices_in_every_cell() {
 }
 
 #[test]
+fn sql_runs_per_commit_stay_bounded_after_a_long_pause() {
+    let report = run_simulation(&["--workload", "backlog", "--seed-count", "4"], "off");
+    assert_counters(&report, &["backlog_commits", "backlog_sql_runs"]);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn seed_determines_the_history() {
     for workload in ["pages", "sql"] {
