@@ -5,7 +5,7 @@ const CACHE_PREFIX = "job-board";
 const STALL_TIMEOUT_MS = 10_000;
 const LIBRARY_MODULES = [
   "callers", "channel", "coroutines", "encoding", "engine", "host", "index", "owner", "requests",
-  "scheduler", "shared-state", "started-writes", "worker", "write-log", "write-queue",
+  "scheduler", "shared-state", "started-writes", "transaction", "worker", "write-log", "write-queue",
 ];
 const FILES = [
   "example/", "example/board.js", "example/edits.js", "example/view.js", "wasm/lazypage.js",
