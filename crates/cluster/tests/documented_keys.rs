@@ -26,6 +26,13 @@ fn list_documented_keys() -> Vec<(String, Option<&'static str>)> {
     keys
 }
 
+/// Includes the key that a generated file omits while it has its default value.
+fn serialize_all_keys(deployment: &Deployment) -> Value {
+    let mut keys = serde_json::to_value(deployment).unwrap();
+    keys["tuning"]["inline_sql_memory_bytes"] = deployment.tuning.inline_sql_memory_bytes.into();
+    keys
+}
+
 fn list_leaf_keys(name: &str, value: &Value) -> Vec<String> {
     let Value::Object(fields) = value else { return vec![name.trim_matches('.').to_owned()] };
     fields.iter().flat_map(|(key, value)| list_leaf_keys(&format!("{name}.{key}"), value)).collect()
@@ -47,7 +54,7 @@ fn list_pages(directory: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn the_configuration_page_lists_every_key_and_no_other() {
-    let defaults = serde_json::to_value(Deployment::default()).unwrap();
+    let defaults = serialize_all_keys(&Deployment::default());
     let mut expected_keys = BTreeSet::from_iter(list_leaf_keys("", &defaults));
     expected_keys.retain(|key| key != "machines" && key != "s3");
     let documented_keys = list_documented_keys().into_iter().map(|(name, _)| name);
@@ -56,12 +63,12 @@ fn the_configuration_page_lists_every_key_and_no_other() {
 
 #[test]
 fn the_documented_defaults_are_the_real_ones() {
-    let defaults = serde_json::to_value(Deployment::default()).unwrap();
+    let defaults = serialize_all_keys(&Deployment::default());
     for (name, default) in list_documented_keys() {
         let pointer = format!("/{}", name.replace('.', "/"));
         let documented = default.map_or(Value::Null, |default| {
             let deployment: Deployment = toml::from_str(&format!("{name} = {default}")).unwrap();
-            serde_json::to_value(deployment).unwrap().pointer(&pointer).unwrap().clone()
+            serialize_all_keys(&deployment).pointer(&pointer).unwrap().clone()
         });
         assert_eq!(Some(&documented), defaults.pointer(&pointer), "{name}");
     }
