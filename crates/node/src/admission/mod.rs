@@ -215,6 +215,8 @@ async fn run_periods(shared: Arc<Shared>) {
         let refused_count = controller.count_refused_wakes();
         drop(controller);
         metrics::counter!("lazypage_refused_connections_total").absolute(refused_count);
+        // An alert needs the series before its first increment.
+        metrics::counter!("lazypage_deferred_requests_total").increment(0);
         metrics::gauge!("lazypage_queueing_delay_seconds").set(delay);
         metrics::gauge!("lazypage_requests_waiting").set(waiting_count as f64);
         metrics::gauge!("lazypage_wake_rate_limit").set(rate_limit.unwrap_or(0.0));
