@@ -48,8 +48,23 @@ differed by up to 35%. So only factors are results, and the small steps below ar
 The profiles show the last two steps better than the times. Linking fell from 16% of the samples to 6%, although the second profile had
 more compilations. Reading and hashing the pages of the schema and the statistics fell from 17% to about 3%.
 
-With whole nodes, 600 volumes woke in rotation. A wake took 6.2 ms of node CPU with 7 tables, and 7.4 ms with 150, in a build with little
-optimization. Release 0.3.0 took 3 to 4 ms and 13 to 19 ms.
+## Whole nodes
+These are three runs of a release build, on a machine with a load average of about 30.
+
+600 volumes woke in rotation. A wake took 4.03, 3.41 and 4.88 ms of node CPU with 7 tables, and 4.26, 4.26 and 3.99 ms with 150.
+In an earlier measurement, release 0.3.0 took 3 to 4 ms and 13 to 19 ms.
+
+One device made 150 one-row commits in sequence, after 30 others. The table has its CPU time plus that of the nodes, in ms per commit.
+
+| Interface | 5 tables | 1,000 tables |
+| --- | --- | --- |
+| Python, `checked` | 8.4; 5.3; 3.9 | 7.1; 4.2; 4.3 |
+| Python, `script` | 7.5; 4.5; 3.0 | 6.1; 3.4; 4.5 |
+| Python, `strict` | 8.9; 5.8; 4.1 | 9.0; 6.5; 7.5 |
+| SQLite extension | 6.9; 4.4; 5.6 | 17.5; 14.9; 16.4 |
+
+The extension misses the goal of at most twice the cost. Its device takes about 11 ms instead of 2, and that part was not profiled.
+`national.toml` was not measured on whole nodes.
 
 ## What went wrong
 The generated test in `tests/runner/tenants.rs` found the first three faults.
