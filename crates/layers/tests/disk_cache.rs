@@ -38,8 +38,8 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 
 /// Waits until the disk tier has all objects of `fixture`.
 async fn wait_until_cached(fixture: &Fixture) {
-    let stored_bytes = fixture.get_stored_bytes().await;
-    let file_bytes = 4096 + stored_bytes.next_multiple_of(4096);
+    let objects = fixture.list_objects().await;
+    let file_bytes = objects.iter().map(|object| 4096 + object.size.next_multiple_of(4096)).sum();
     wait_until(|| fixture.store.get_statistics().disk_bytes >= file_bytes);
 }
 
@@ -114,7 +114,9 @@ async fn a_lower_limit_evicts_files_at_the_start() {
     let directory = tempfile::tempdir().unwrap();
     let options = CacheOptions { target_object_bytes: 100_000, ..create_options(directory.path()) };
     let mut fixture = create_volume(0, options).await;
-    wait_until(|| list_files(directory.path()).len() > 12);
+    // The first store's writer thread must be idle, as that of an ended process is.
+    wait_until_cached(&fixture).await;
+    assert!(list_files(directory.path()).len() > 12);
     fixture.options.disk_bytes = 500_000;
     fixture.reopen_store();
     wait_until(|| (1..=5).contains(&list_files(directory.path()).len()));
