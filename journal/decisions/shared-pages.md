@@ -85,6 +85,11 @@ alternated. The new build also has the [shared connection](shared-schemas.md).
 
 On `morning.toml` at scale 0.03, 90% of the page reads were served from shared memory, the setup included.
 
+**The gain of shared memory by itself is not established.** Four builds ran `morning.toml` side by side, twice, on an overloaded machine.
+Release 0.3.0's design took 17.0 and 16.7 ms per commit, pipes 14.4 and 10.8, pinning 13.2 and 8.1, and pinning with shared memory 18.1 and 14.8.
+Some runs collapsed, so these figures are invalid as costs. But shared memory was worse than pinning alone both times, and that needs a run on a quiet machine.
+Page faults of new workers and traces that run past their limit are the suspects.
+
 The roofline of a turn is about 120 µs for the runner plus 100 to 140 µs for encoding and the proposal. A turn now takes 360 to 410 µs.
 That remainder has not been profiled on a quiet machine.
 
