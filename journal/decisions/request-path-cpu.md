@@ -86,3 +86,9 @@ The quietest run of the small load, at commit `7da9ce81`, in µs per commit:
 That is about 1.5 ms, or 3.6 times the floor of 415 µs. No function has more than 5%, so further local changes gain about 1% each.
 Three larger steps remain. A `checked` write could carry its page deltas, which removes most SQL runs. A connection could name its learned
 scripts by hash, from the request to the worker's compiled statement. Releases could be built with `benchmarks/build-with-pgo.sh`.
+
+## The whole morning at scale 1
+
+With shared pages, shared schemas and these changes together, commit cfc5f0a2 takes 1.91 to 2.17 ms per commit, and 0.3.0 takes 3.37 to 4.61
+([runs](../../docs/reference/performance.md#server-cpu-per-commit)). The medians' ratio is 0.60, against a goal of 0.20, and the floor of 0.42 ms is
+a fifth of today's figure. Release 0.2.0, at 1.17 to 1.35 ms, is still faster. The changes were not measured apart at this scale.
