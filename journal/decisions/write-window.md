@@ -72,3 +72,9 @@ That was already so behind four requests in flight.
 ## Tests
 
 `crates/cli/tests/client/write_window.rs`, and the case `k23_backlog_is_refused_after_each_conflict`.
+
+## The final window after a pause
+
+At commit 52c49ac7, three runs of `benchmarks/collapse.py`, side by side on separate cores of an otherwise idle machine, printed 0.98, 0.98 and 0.99.
+With conflicts they left 6, 6 and 1 writes unresolved, and without conflicts none. In the trials without conflicts, the node was only 47% to 51% busy before
+the pause, although the script calibrates for 65%. The history check did not run.
