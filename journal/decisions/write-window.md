@@ -64,7 +64,7 @@ These variants ran once each at 220 writes/s on a loaded machine, and give the g
 | The window starts at 1 | No | 1.33 | 61 |
 | **Also no sync for the prelude of a held batch** | No | 1.37 | 24 |
 
-Those runs are noisy, and the last variant has not run on a quiet machine. Its effect on `queued.toml`, `morning.toml` and `national.toml` is not measured.
+Those runs are noisy; the last section has quiet runs of the last variant. Its effect on `queued.toml`, `morning.toml` and `national.toml` is not measured.
 
 So only a write that was queued offline is recorded before a refusal. An online one that is blocked unsent and unrecorded cannot be retried, and must be submitted again.
 That was already so behind four requests in flight.
