@@ -5,7 +5,6 @@
 //! - Reads before a transaction's first write take no lock, and that write is based on all of them.
 //! - If an error other than `SqlError` loses part of a transaction, no later part of it commits.
 
-mod boundaries;
 mod counters;
 mod execution;
 mod lookahead;
@@ -14,14 +13,14 @@ mod runner;
 mod single_write;
 mod syntax;
 
-pub use boundaries::TransactionBoundaries;
-pub(crate) use boundaries::check_transaction_control;
 pub use counters::UnknownCounters;
 use lazypage_core::{
     ErrorKind, Result, bail, error,
     script::{Counters, Rows, Script, Statement, tokens::tokenize},
 };
-use lazypage_executor::split_statements;
+pub use lazypage_executor::TransactionBoundaries;
+pub(crate) use lazypage_executor::check_transaction_control;
+use lazypage_executor::{TransactionControl, split_statements};
 use read_set::ReadSet;
 pub use runner::{ConnectionCall, run_shared_transaction};
 pub use syntax::{Parameters, list_parameter_names};
@@ -282,31 +281,36 @@ impl Connection {
         statement: Statement,
     ) -> Result<StatementResult> {
         use StatementKind::*;
+        use TransactionControl::*;
         match kind {
-            Commit | Rollback if self.is_autocommit() => {
+            Control(Commit | Rollback) if self.is_autocommit() => {
                 bail!(SqlError, "cannot {}: no transaction is active", statement.sql)
             }
-            Commit => return Ok(StatementResult { commit: self.commit()?, ..Default::default() }),
-            Release(name) if self.is_committing_savepoint(&name) => {
+            Control(Commit) => {
+                return Ok(StatementResult { commit: self.commit()?, ..Default::default() });
+            }
+            Control(Release(name)) if self.is_committing_savepoint(&name) => {
                 return Ok(StatementResult {
                     commit: self.commit_savepoint()?,
                     ..Default::default()
                 });
             }
-            Rollback => self.rollback(),
+            Control(Rollback) => self.rollback(),
             _ if matches!(self.transaction.phase, Phase::Failed) => {
                 bail!(InvalidArgument, "the transaction has failed; end it with ROLLBACK")
             }
-            Begin { .. } if !matches!(self.transaction.opening, None | Some(Opening::Runner)) => {
+            Control(Begin { .. })
+                if !matches!(self.transaction.opening, None | Some(Opening::Runner)) =>
+            {
                 bail!(SqlError, "cannot start a transaction within a transaction")
             }
-            Begin { is_immediate } => {
+            Control(Begin { is_immediate }) => {
                 if is_immediate && !self.is_buffered() {
                     self.start_writing(None)?;
                 }
                 self.transaction.opening = Some(Opening::Begin);
             }
-            Savepoint(name) => {
+            Control(Savepoint(name)) => {
                 self.forward_statement(statement)?;
                 if self.is_autocommit()
                     || (self.options.begins_with_savepoint && !self.is_in_transaction())
@@ -316,14 +320,14 @@ impl Connection {
                 }
                 self.transaction.savepoints.push(name);
             }
-            Release(name) => {
+            Control(Release(name)) => {
                 let index = self.find_savepoint(&name)?;
                 self.forward_statement(statement)?;
                 self.transaction.savepoints.truncate(index);
                 let depth = &mut self.transaction.first_write_depth;
                 *depth = depth.map(|depth| depth.min(index));
             }
-            RollbackTo(name) => {
+            Control(RollbackTo(name)) => {
                 let index = self.find_savepoint(&name)?;
                 self.forward_statement(statement)?;
                 self.transaction.savepoints.truncate(index + 1);

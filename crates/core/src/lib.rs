@@ -7,6 +7,7 @@ pub mod commit;
 mod decoded_size;
 pub mod error;
 pub mod ids;
+pub mod json;
 pub mod limits;
 pub mod page;
 pub mod page_set;

@@ -1,5 +1,7 @@
 //! What is known about one statement before it runs.
 
+pub mod boundaries;
+pub mod control;
 pub mod lexer;
 mod location;
 mod prepared;

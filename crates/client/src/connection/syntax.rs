@@ -10,24 +10,19 @@ use lazypage_core::{
         tokens::{Token, tokenize},
     },
 };
-use lazypage_executor::{Verb, find_verb, may_write};
+use lazypage_executor::{
+    TransactionControl, Verb, find_verb, may_write, parse_transaction_control,
+};
 
 use crate::sql::Pragma;
 
 /// SQLite's default `SQLITE_MAX_VARIABLE_NUMBER`.
 const MAX_PARAMETER_COUNT: usize = 32_766;
 
-/// What a connection does with a statement. A savepoint's name is unquoted and in lowercase.
+/// What a connection does with a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum StatementKind {
-    Begin {
-        is_immediate: bool,
-    },
-    Commit,
-    Rollback,
-    Savepoint(String),
-    Release(String),
-    RollbackTo(String),
+    Control(TransactionControl),
     Vacuum,
     /// `PRAGMA auto_vacuum` with an argument, which may take effect only at the next VACUUM.
     SetAutoVacuum,
@@ -44,102 +39,28 @@ pub(super) enum StatementKind {
 
 /// Classifies `sql`. Transaction control never reaches SQLite, so its syntax is checked here.
 pub(super) fn classify_statement(sql: &str) -> Result<StatementKind> {
-    let pragma = Pragma::parse(sql)?;
-    let mut parser = Parser(sql);
-    let kind = if parser.accept_keyword("BEGIN") {
-        let is_immediate = !parser.accept_keyword("DEFERRED")
-            && (parser.accept_keyword("IMMEDIATE") || parser.accept_keyword("EXCLUSIVE"));
-        parser.skip_transaction_name();
-        StatementKind::Begin { is_immediate }
-    } else if parser.accept_keyword("COMMIT") || parser.accept_keyword("END") {
-        parser.skip_transaction_name();
-        StatementKind::Commit
-    } else if parser.accept_keyword("ROLLBACK") {
-        parser.skip_transaction_name();
-        if parser.accept_keyword("TO") {
-            parser.accept_keyword("SAVEPOINT");
-            StatementKind::RollbackTo(parser.parse_name()?)
-        } else {
-            StatementKind::Rollback
+    if let Some(control) = parse_transaction_control(sql)? {
+        return Ok(StatementKind::Control(control));
+    }
+    Ok(match (Pragma::parse(sql)?, may_write(sql)) {
+        (Some(pragma), true) if pragma.name == "auto_vacuum" => StatementKind::SetAutoVacuum,
+        (Some(_), true) => StatementKind::OtherWrite,
+        (Some(Pragma { name, argument }), false) => {
+            StatementKind::Pragma { name, has_argument: argument.is_some() }
         }
-    } else if parser.accept_keyword("SAVEPOINT") {
-        StatementKind::Savepoint(parser.parse_name()?)
-    } else if parser.accept_keyword("RELEASE") {
-        parser.accept_keyword("SAVEPOINT");
-        StatementKind::Release(parser.parse_name()?)
-    } else if let Some(Pragma { name, argument }) = pragma {
-        return Ok(match may_write(sql) {
-            true if name == "auto_vacuum" => StatementKind::SetAutoVacuum,
-            true => StatementKind::OtherWrite,
-            false => StatementKind::Pragma { name, has_argument: argument.is_some() },
-        });
-    } else {
-        return Ok(match find_verb(sql) {
+        (None, may_write) => match find_verb(sql) {
             Verb::Insert => StatementKind::Insert,
             Verb::UpdateOrDelete => StatementKind::UpdateOrDelete,
             Verb::Vacuum => StatementKind::Vacuum,
-            _ if may_write(sql) => StatementKind::OtherWrite,
+            _ if may_write => StatementKind::OtherWrite,
             _ => StatementKind::Read,
-        });
-    };
-    match parser.peek_token() {
-        Some(token) => bail!(SqlError, "near \"{}\": syntax error", token.text),
-        None => Ok(kind),
-    }
+        },
+    })
 }
 
 /// Returns whether the write `sql` returns rows.
 pub(super) fn has_returning_clause(sql: &str) -> bool {
     tokenize(sql).any(|token| token.is_keyword("RETURNING"))
-}
-
-/// The text of a statement that has not been parsed yet.
-struct Parser<'a>(&'a str);
-
-impl<'a> Parser<'a> {
-    fn peek_token(&self) -> Option<Token<'a>> {
-        tokenize(self.0).next()
-    }
-
-    fn take_token(&mut self) -> Option<Token<'a>> {
-        let token = self.peek_token()?;
-        self.0 = &self.0[token.offset + token.text.len()..];
-        Some(token)
-    }
-
-    fn accept_keyword(&mut self, keyword: &str) -> bool {
-        self.peek_token().is_some_and(|token| token.is_keyword(keyword))
-            && self.take_token().is_some()
-    }
-
-    fn skip_transaction_name(&mut self) {
-        if self.accept_keyword("TRANSACTION")
-            && self.peek_token().is_some_and(|token| !token.is_keyword("TO"))
-        {
-            self.take_token();
-        }
-    }
-
-    fn parse_name(&mut self) -> Result<String> {
-        let text = self.take_token().ok_or_else(|| error!(SqlError, "incomplete input"))?.text;
-        let Some(quote) = text.chars().next().filter(|first| "'\"`[".contains(*first)) else {
-            return Ok(text.to_ascii_lowercase());
-        };
-        let unquote = |text: &'a str| {
-            let name = text[1..].strip_suffix(if quote == '[' { ']' } else { quote });
-            name.ok_or_else(|| error!(SqlError, "unrecognized token: \"{text}\""))
-        };
-        let mut name = unquote(text)?.to_owned();
-        // A doubled quote yields adjacent tokens.
-        while quote != '['
-            && self.0.starts_with(quote)
-            && let Some(token) = self.take_token()
-        {
-            name.push(quote);
-            name += unquote(token.text)?;
-        }
-        Ok(name.to_ascii_lowercase())
-    }
 }
 
 /// Returns the parameters of the statement `sql` by position: the name without its prefix
@@ -220,13 +141,14 @@ mod tests {
     #[test]
     fn transaction_control_is_parsed_as_in_sqlite() {
         use StatementKind::{Pragma, *};
+        use TransactionControl::*;
         for (sql, expected) in [
-            ("begin /* a */ deferred transaction", Some(Begin { is_immediate: false })),
-            ("BEGIN EXCLUSIVE TRANSACTION name", Some(Begin { is_immediate: true })),
-            ("END TRANSACTION", Some(Commit)),
-            ("ROLLBACK TRANSACTION TO SAVEPOINT [A b]", Some(RollbackTo("a b".into()))),
-            ("SAVEPOINT \"a\"\"B\"", Some(Savepoint("a\"b".into()))),
-            ("RELEASE 'é'", Some(Release("é".into()))),
+            ("begin /* a */ deferred transaction", Some(Control(Begin { is_immediate: false }))),
+            ("BEGIN EXCLUSIVE TRANSACTION name", Some(Control(Begin { is_immediate: true }))),
+            ("END TRANSACTION", Some(Control(Commit))),
+            ("ROLLBACK TRANSACTION TO SAVEPOINT [A b]", Some(Control(RollbackTo("a b".into())))),
+            ("SAVEPOINT \"a\"\"B\"", Some(Control(Savepoint("a\"b".into())))),
+            ("RELEASE 'é'", Some(Control(Release("é".into())))),
             ("EXPLAIN DELETE FROM job", Some(Read)),
             ("PRAGMA user_version = 2", Some(OtherWrite)),
             ("PRAGMA main.Name(1)", Some(Pragma { name: "name".into(), has_argument: true })),

@@ -2,48 +2,14 @@
 //!
 //! Each function destructures its argument, so that a new field cannot be left out unnoticed.
 
-use lazypage_core::{Error, Result, bail, script::Conflict};
+use lazypage_core::{Result, bail};
 use serde_json::{Value as Json, json};
 
-use super::{convert_rows, convert_script, convert_value, parse_value};
+use super::{convert_error, convert_rows, convert_script, convert_value, parse_value};
 use crate::{
     ColumnConflict, OutboxWrite, Replica, ReplicaStatus, Resolution, RowConflict, Statistics,
     SyncReport, UploadProgress, WriteConflict, WriteResult, WriteStatus,
 };
-
-/// Converts an error to `{error, message}`, with `transaction_id`, `is_queued`, `retry_after_ms` and
-/// `conflict` where they apply.
-pub fn convert_error(error: &Error) -> Json {
-    let mut json = json!({ "error": error.kind.to_string(), "message": error.message });
-    if let Some(transaction_id) = error.transaction_id {
-        json["transaction_id"] = transaction_id.to_string().into();
-    }
-    if error.is_queued {
-        json["is_queued"] = true.into();
-    }
-    if let Some(retry_after_ms) = error.retry_after_ms {
-        json["retry_after_ms"] = retry_after_ms.into();
-    }
-    if let Some(sqlite_code) = error.sqlite_code {
-        json["sqlite_code"] = sqlite_code.into();
-    }
-    if let Some(conflict) = &error.conflict {
-        json["conflict"] = convert_conflict(conflict);
-    }
-    json
-}
-
-/// Converts the details of a `Conflict` error.
-pub fn convert_conflict(conflict: &Conflict) -> Json {
-    json!({
-        "kind": format!("{:?}", conflict.kind),
-        "statement_index": conflict.statement_index,
-        "sql": conflict.sql,
-        "table": conflict.table,
-        "expected": convert_rows(&conflict.expected),
-        "found": convert_rows(&conflict.found),
-    })
-}
 
 /// Converts an outbox entry. `error` is the kind, and `script` is in the form of [`parse_script`].
 pub fn convert_outbox_write(write: &OutboxWrite) -> Json {

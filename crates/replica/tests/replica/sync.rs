@@ -71,7 +71,7 @@ fn hold_keeps_old_pages_and_their_lease() {
     let hold = state.hold_snapshot(1);
     run_sync(&mut state, 2, &[0]);
     assert_eq!(read_page(&mut state, 0, 1), Some(create_content(0, 1)));
-    assert_eq!(state.list_releasable_leases(), []);
+    assert!(state.list_releasable_leases().is_empty());
 
     drop(hold);
     state.reclaim_space();
@@ -83,7 +83,7 @@ fn hold_keeps_old_pages_and_their_lease() {
 fn lease_of_an_attempt_is_released_only_after_it_is_abandoned() {
     let mut state = open_state(&MemoryStore::default());
     let attempt = receive_sync(&mut state, 4, &[]);
-    assert_eq!(state.list_releasable_leases(), []);
+    assert!(state.list_releasable_leases().is_empty());
     drop(attempt);
     assert_eq!(state.list_releasable_leases(), [4]);
 }

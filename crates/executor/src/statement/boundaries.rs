@@ -4,9 +4,11 @@ use lazypage_core::{
     Result, bail,
     script::{Script, tokens::tokenize},
 };
-use lazypage_executor::{Verb, find_verb, split_statements};
 
-use super::syntax::{StatementKind, classify_statement};
+use super::{
+    control::{TransactionControl, parse_transaction_control},
+    lexer::{Verb, find_verb, may_write, split_statements},
+};
 
 /// Follows the transaction control of consecutive statements, without running them.
 #[derive(Debug, Default)]
@@ -31,7 +33,7 @@ fn is_transaction_control(sql: &str) -> bool {
 ///
 /// Each call is a transaction, so a BEGIN cannot include later calls, and a ROLLBACK cannot undo
 /// earlier ones. For example, `UPDATE ...; ROLLBACK` is accepted, and `ROLLBACK` alone is not.
-pub(crate) fn check_transaction_control(script: &Script) -> Result<()> {
+pub fn check_transaction_control(script: &Script) -> Result<()> {
     if !script.statements.iter().any(|statement| is_transaction_control(&statement.sql)) {
         return Ok(());
     }
@@ -52,25 +54,27 @@ impl TransactionBoundaries {
             [statement] => statement,
             _ => sql,
         };
-        match classify_statement(statement) {
-            Ok(StatementKind::Commit) if self.is_in_trigger && ends_with_end() => {
+        match parse_transaction_control(statement) {
+            Ok(Some(TransactionControl::Commit)) if self.is_in_trigger && ends_with_end() => {
                 self.is_in_trigger = false
             }
-            Ok(StatementKind::Commit | StatementKind::Rollback) => *self = Self::default(),
-            Ok(StatementKind::Savepoint(name)) => {
+            Ok(Some(TransactionControl::Commit | TransactionControl::Rollback)) => {
+                *self = Self::default()
+            }
+            Ok(Some(TransactionControl::Savepoint(name))) => {
                 self.has_write_before_savepoint |= self.has_write && self.savepoints.is_empty();
                 self.savepoints.push(name)
             }
-            Ok(StatementKind::Release(name)) => {
+            Ok(Some(TransactionControl::Release(name))) => {
                 self.savepoints.truncate(find_savepoint(name).unwrap_or(usize::MAX));
             }
-            Ok(StatementKind::RollbackTo(name)) => {
+            Ok(Some(TransactionControl::RollbackTo(name))) => {
                 self.savepoints
                     .truncate(find_savepoint(name).map_or(usize::MAX, |index| index + 1));
             }
-            Ok(
-                StatementKind::Insert | StatementKind::UpdateOrDelete | StatementKind::OtherWrite,
-            ) => self.has_write = true,
+            Ok(None) if may_write(statement) && find_verb(statement) != Verb::Vacuum => {
+                self.has_write = true
+            }
             _ => self.has_begin |= find_verb(sql) == Verb::Begin,
         }
     }
@@ -98,14 +102,14 @@ impl TransactionBoundaries {
     }
 
     /// Like [`Self::push_statement`], but parses `sql` only if it is transaction control.
-    pub(crate) fn push_control_statement(&mut self, sql: &str) {
+    pub fn push_control_statement(&mut self, sql: &str) {
         if is_transaction_control(sql) {
             self.push_statement(sql);
         }
     }
 
     /// Returns whether `sql` is a COMMIT or ROLLBACK without a BEGIN or SAVEPOINT before it.
-    pub(crate) fn is_unmatched_end(&self, sql: &str) -> bool {
+    pub fn is_unmatched_end(&self, sql: &str) -> bool {
         !self.is_open() && matches!(find_verb(sql), Verb::Commit | Verb::Rollback)
     }
 

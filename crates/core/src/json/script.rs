@@ -1,14 +1,14 @@
 //! The JSON form of a script.
 
-use lazypage_core::{
-    Result, bail, error,
-    limits::{MAX_SCRIPT_BYTES, check_limit},
-    script::{Script, Setting, Statement, Value},
-};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
 use super::{convert_value, parse_value};
+use crate::{
+    Result, bail, error,
+    limits::{MAX_SCRIPT_BYTES, check_limit},
+    script::{Script, Setting, Statement, Value},
+};
 
 /// The inverse of [`parse_script`].
 pub fn convert_script(script: &Script) -> Json {
