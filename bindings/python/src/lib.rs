@@ -20,10 +20,15 @@ mod conflicts;
 mod connection;
 mod convert;
 mod handle;
+mod history;
 mod replica;
 mod results;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use lazypage_client::{ClientConfig, ConnectionSettings, FileStore, ReplicaOptions};
 use lazypage_core::{PageSize, error};
@@ -31,6 +36,7 @@ use pyo3::prelude::*;
 
 use crate::{
     convert::{convert_error, parse_seconds, run_blocking},
+    history::Commit,
     replica::Replica,
 };
 
@@ -118,6 +124,35 @@ impl Client {
             Ok(self.0.get_admin().export_file(volume, snapshot, &path, |_| {})?.id.lsn)
         })
     }
+
+    fn find_snapshot(&self, py: Python<'_>, volume: &str, at: SystemTime) -> PyResult<Commit> {
+        run_blocking(py, || self.0.get_admin().find_snapshot_by_time(volume, at).map(Commit::from))
+    }
+
+    #[pyo3(signature = (volume, snapshot, *, base=None))]
+    fn restore_volume(
+        &self,
+        py: Python<'_>,
+        volume: &str,
+        snapshot: u64,
+        base: Option<u64>,
+    ) -> PyResult<u64> {
+        run_blocking(py, || {
+            let admin = self.0.get_admin();
+            let get_head = || admin.get_volume_info(volume).map(|info| info.head.id.lsn);
+            admin.restore_volume(volume, snapshot, base.map_or_else(get_head, Ok)?, None)
+        })
+    }
+
+    #[pyo3(signature = (volume, retention))]
+    fn set_retention(
+        &self,
+        py: Python<'_>,
+        volume: &str,
+        retention: Option<Duration>,
+    ) -> PyResult<()> {
+        run_blocking(py, || self.0.get_admin().set_retention(volume, retention).map(drop))
+    }
 }
 
 #[pyfunction]
@@ -134,6 +169,7 @@ mod _native {
         connection::{Connection, StatementResult},
         convert::Statement,
         get_sqlite_version,
+        history::Commit,
         replica::{Replica, Subscription, Transaction},
         results::{
             OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,

@@ -10,6 +10,7 @@ mod rebuild;
 mod recovery;
 mod server;
 mod shell;
+mod snapshot_choice;
 mod sql;
 mod status;
 mod topology;
@@ -20,7 +21,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-use lazypage_core::Lsn;
 
 use crate::{
     context::{GlobalArguments, ReplicaArguments},
@@ -46,9 +46,8 @@ pub enum Command {
     Export {
         volume: String,
         file: PathBuf,
-        /// The snapshot to write [default: the head]
-        #[arg(long, value_name = "LSN")]
-        snapshot: Option<Lsn>,
+        #[command(flatten)]
+        snapshot: snapshot_choice::SnapshotChoice,
     },
     /// Sync a replica and run SQL as one transaction, or open a shell
     Sql(sql::SqlArguments),
@@ -112,7 +111,9 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
             transfer::run_import_command(&global.connect_admin()?, &file, &volume, is_restore)
         }
         Command::Export { volume, file, snapshot } => {
-            transfer::run_export_command(&global.connect_admin()?, &volume, &file, snapshot)
+            let admin = global.connect_admin()?;
+            let export = |lsn| transfer::run_export_command(&admin, &volume, &file, lsn);
+            snapshot.run_command(&admin, &volume, export)
         }
         Command::Volume(command) => volume::run_volume_command(&global.connect_admin()?, command),
         Command::Snapshot(command) => {

@@ -6,7 +6,7 @@
 use std::{
     io::Write,
     process::ExitCode,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use lazypage_client::json::convert_error;
@@ -152,10 +152,18 @@ fn get_advice(error: &Error) -> Option<String> {
 }
 
 pub fn format_time(unix_time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(convert_time(unix_time_ms)).to_string()
+}
+
+/// Like [`format_time`] with milliseconds, so that `--at` with the result selects that commit.
+pub fn format_commit_time(unix_time_ms: u64) -> String {
+    humantime::format_rfc3339_millis(convert_time(unix_time_ms)).to_string()
+}
+
+fn convert_time(unix_time_ms: u64) -> SystemTime {
     // The last millisecond of the year 9999, beyond which RFC 3339 has no representation.
     const MAX_TIME_MS: u64 = 253_402_300_799_999;
-    let time = UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(MAX_TIME_MS));
-    humantime::format_rfc3339_seconds(time).to_string()
+    UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(MAX_TIME_MS))
 }
 
 /// Formats JSON objects as a table with a header of `columns`.

@@ -3,6 +3,7 @@
 //! None of them takes a lease. All block the calling thread.
 
 mod export;
+mod history;
 mod import;
 #[cfg(feature = "sql")]
 #[doc(hidden)]

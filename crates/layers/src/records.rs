@@ -36,15 +36,13 @@ impl LayerStore {
     ) -> Result<Vec<CommitInfo>> {
         let layers = iter_record_layers(manifest).filter(|layer| layer.first_lsn <= until_lsn);
         let has_lsn = |entry: &RecordBlockEntry| entry.first_lsn <= until_lsn;
-        let select = |record: &Record| match record {
-            Record::Outcome(record @ OutcomeRecord { outcome: Outcome::Committed { .. }, .. })
-                if record.lsn <= until_lsn =>
-            {
-                let OutcomeRecord { lsn, time_ms, transaction_id, .. } = *record;
-                Some(CommitInfo { lsn, time_ms, device: record.device.clone(), transaction_id })
-            }
-            _ => None,
-        };
+        let select =
+            |record: &Record| match record {
+                Record::Outcome(
+                    record @ OutcomeRecord { outcome: Outcome::Committed { .. }, .. },
+                ) if record.lsn <= until_lsn => Some(CommitInfo::from(record)),
+                _ => None,
+            };
         self.scan_records(layers.collect(), has_lsn, select, limit).await
     }
 

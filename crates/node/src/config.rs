@@ -39,7 +39,11 @@ pub struct Tuning {
     /// How long a lease holds a sleeping device's snapshot.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    /// How long an automatic hourly snapshot is kept. Zero disables them.
+    /// How long the last snapshot of each minute is kept. Zero disables them, and so does a
+    /// `retention` below one minute.
+    #[serde(with = "humantime_serde")]
+    pub minute_retention: Duration,
+    /// How long the last snapshot of each hour is kept. Zero disables them.
     #[serde(with = "humantime_serde")]
     pub hourly_retention: Duration,
     /// How long outcome records answer retries, if that is longer than `lease`.
@@ -93,6 +97,7 @@ impl Default for Tuning {
         Self {
             retention: shard.snapshot_retention,
             lease: shard.lease_duration,
+            minute_retention: shard.minute_retention,
             hourly_retention: shard.hourly_retention,
             outcome_retention: shard.min_outcome_retention,
             deleted_volume_retention: shard.deleted_volume_retention,

@@ -123,7 +123,7 @@ pub fn get_operation_name(request: &Request) -> &'static str {
 }
 
 fn get_required_access(operation: &Operation) -> Access {
-    use VolumeAdminOperation::{Info, ListSnapshots, Log};
+    use VolumeAdminOperation::{FindSnapshot, Info, ListSnapshots, Log};
     match operation {
         Operation::Exchange(exchange) => {
             let writes = exchange.writes.iter().map(|write| match write.body {
@@ -145,6 +145,7 @@ fn get_required_access(operation: &Operation) -> Access {
         | Operation::FindOutcome(..)
         | Operation::Subscribe
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
+        Operation::Admin(FindSnapshot { .. }) => Access::Write,
         Operation::Admin(_) => Access::Admin,
     }
 }

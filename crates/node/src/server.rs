@@ -298,6 +298,7 @@ fn start_node(
         deleted_volume_retention: tuning.deleted_volume_retention,
         snapshot_retention: tuning.retention,
         lease_duration: tuning.lease,
+        minute_retention: tuning.minute_retention,
         hourly_retention: tuning.hourly_retention,
         min_outcome_retention: tuning.outcome_retention,
         compaction_pause_file: hooks.map(TestHooks::get_compaction_pause_file),

@@ -44,7 +44,16 @@ pub(crate) struct Timestamp {
 pub(crate) struct RetentionPeriods {
     pub snapshot_ms: u64,
     pub record_ms: u64,
+    /// For the named hourly snapshots of release 0.3.0 and earlier. It is 0 in newer commands.
     pub hourly_ms: u64,
+    pub periodic: Option<PeriodicRetention>,
+}
+
+/// How long the last snapshot of each minute and of each hour is kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PeriodicRetention {
+    pub minute_ms: u64,
+    pub hour_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,6 +220,11 @@ pub(crate) enum VolumeOperation {
         device: String,
         digests: Vec<Digest>,
         timeout_ms: u64,
+    },
+    /// Sets the volume's own retention of periodic snapshots, or selects `cluster_periods`.
+    SetRetention {
+        retention_ms: Option<u64>,
+        cluster_periods: PeriodicRetention,
     },
 }
 

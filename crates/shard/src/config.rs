@@ -42,7 +42,10 @@ pub struct ShardConfig {
     pub snapshot_retention: Duration,
     /// How long a lease holds its snapshot unless it is released.
     pub lease_duration: Duration,
-    /// How long an automatic hourly snapshot is kept. Zero disables them.
+    /// How long the last snapshot of each minute is kept. Zero disables them, and so does a
+    /// `snapshot_retention` below one minute.
+    pub minute_retention: Duration,
+    /// How long the last snapshot of each hour is kept. Zero disables them.
     pub hourly_retention: Duration,
     /// Outcome records are kept for this long or for `lease_duration`, whichever is longer.
     pub min_outcome_retention: Duration,
@@ -88,7 +91,8 @@ impl Default for ShardConfig {
             shard_count: 1,
             snapshot_retention: Duration::from_secs(15 * 60),
             lease_duration: 45 * DAY,
-            hourly_retention: 7 * DAY,
+            minute_retention: DAY,
+            hourly_retention: 30 * DAY,
             min_outcome_retention: 45 * DAY,
             upload_timeout: DAY,
             value_timeout: 14 * DAY,

@@ -171,12 +171,7 @@ impl Shard {
         let (until, limit) = (until.unwrap_or(Lsn::MAX), MAX_LISTED_COMMITS.min(limit as usize));
         let read = self.read_volume(volume_id, |volume| {
             let mut commits: Vec<_> = (volume.tail.iter_commits(0, until).rev().take(limit))
-                .map(|(record, _)| CommitInfo {
-                    lsn: record.lsn,
-                    time_ms: record.time_ms,
-                    device: record.device.clone(),
-                    transaction_id: record.transaction_id,
-                })
+                .map(|(record, _)| CommitInfo::from(record))
                 .collect();
             let (manifest, record_floor) =
                 (volume.manifest.clone(), volume.retention.get_record_floor());
@@ -191,7 +186,13 @@ impl Shard {
                 Ok(commits)
             })
         });
-        read.await
+        let mut commits = read.await?;
+        let state = self.lock_state();
+        let retention = &state.get_stored_volume(volume_id)?.retention;
+        commits
+            .iter_mut()
+            .for_each(|commit| commit.is_retained = retention.is_retained(commit.lsn));
+        Ok(commits)
     }
 }
 

@@ -39,6 +39,7 @@ mod records;
 mod revocations;
 mod shard;
 mod shared_input;
+mod snapshot_times;
 mod staging;
 mod state;
 mod statistics;

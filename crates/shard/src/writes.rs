@@ -159,7 +159,8 @@ impl Shard {
         RetentionPeriods {
             snapshot_ms: convert_to_millis(config.snapshot_retention),
             record_ms: convert_to_millis(self.get_outcome_retention()),
-            hourly_ms: convert_to_millis(config.hourly_retention),
+            hourly_ms: 0,
+            periodic: Some(self.get_periodic_retention()),
         }
     }
 

@@ -5,6 +5,7 @@ from sqlite3 import PARSE_COLNAMES, PARSE_DECLTYPES, Row, register_adapter, regi
 from ._native import (
     Client,
     ColumnConflict,
+    Commit,
     OutboxWrite,
     QueryResult,
     Replica,
@@ -72,6 +73,7 @@ __all__ = [
     "Binary",
     "Client",
     "ColumnConflict",
+    "Commit",
     "ConflictError",
     "Connection",
     "Cursor",

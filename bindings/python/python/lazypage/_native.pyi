@@ -1,4 +1,5 @@
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import datetime, timedelta
 from os import PathLike
 from typing import Any, Literal, Self, TypeAlias, final
 
@@ -7,6 +8,7 @@ from .errors import Error
 __all__ = [
     "Client",
     "ColumnConflict",
+    "Commit",
     "Connection",
     "OutboxWrite",
     "QueryResult",
@@ -69,6 +71,25 @@ class Client:
         """Closes the descriptors that imports have kept. No connection may use those files."""
     def export_file(self, volume: str, path: _Path, *, snapshot: int | None = None) -> int:
         """Writes a plain SQLite file, and returns its LSN."""
+    def find_snapshot(self, volume: str, at: datetime) -> Commit:
+        """Returns the newest retained snapshot at or before `at`, which must have a time zone."""
+    def restore_volume(self, volume: str, snapshot: int, *, base: int | None = None) -> int:
+        """Commits the content of `snapshot`, and returns the new LSN. `base` must be the head."""
+    def set_retention(self, volume: str, retention: timedelta | None) -> None:
+        """Keeps a snapshot of each minute for `retention`. `None` selects the cluster's periods."""
+
+@final
+class Commit:
+    """The commit that made the snapshot `lsn`."""
+
+    @property
+    def lsn(self) -> int: ...
+    @property
+    def time(self) -> datetime: ...
+    @property
+    def device(self) -> str: ...
+    @property
+    def transaction_id(self) -> str: ...
 
 @final
 class Statement:

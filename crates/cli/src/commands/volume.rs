@@ -1,5 +1,7 @@
 //! `volume`, `snapshot`, `lease`, `device` and `gc`.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::admin::Admin;
@@ -10,7 +12,8 @@ use lazypage_core::{
 use lazypage_placement::Change;
 use serde_json::{Value, json};
 
-use crate::output::{Report, format_time};
+use super::snapshot_choice::{SnapshotChoice, parse_time};
+use crate::output::{Report, format_commit_time, format_time};
 
 const VOLUME_FIELDS: &[&str] =
     &["name", "lsn", "page_count", "page_size", "stored_bytes", "leader", "volume_id"];
@@ -63,14 +66,24 @@ pub enum VolumeCommand {
     Restore {
         volume: String,
         /// The snapshot whose content to restore
+        #[arg(long, value_name = "LSN", required_unless_present = "at", requires = "base")]
+        to: Option<Lsn>,
+        /// The newest retained snapshot at or before this time: RFC 3339, or a duration before now
+        #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "to")]
+        at: Option<SystemTime>,
+        /// The current head; the restore is refused if the head has moved. Optional with --at
         #[arg(long, value_name = "LSN")]
-        to: Lsn,
-        /// The current head; the restore is refused if the head has moved
-        #[arg(long, value_name = "LSN")]
-        base: Lsn,
+        base: Option<Lsn>,
         /// Identifies the commit, so that a retry is applied once
-        #[arg(long, value_name = "UUID")]
+        #[arg(long, value_name = "UUID", requires = "base")]
         transaction_id: Option<TransactionId>,
+    },
+    /// Keep the last snapshot of each minute for a duration, and no older hourly one
+    SetRetention {
+        volume: String,
+        /// Up to 366d; omit it to use the cluster's periods
+        #[arg(value_parser = humantime::parse_duration)]
+        duration: Option<Duration>,
     },
     /// Refuse scripts that were written for a lower `PRAGMA user_version`
     RequireUserVersion {
@@ -90,7 +103,7 @@ pub enum SnapshotCommand {
         #[arg(long, visible_alias = "lsn", value_name = "LSN")]
         snapshot: Option<Lsn>,
     },
-    /// List named and automatic snapshots
+    /// List named snapshots
     List { volume: String },
     /// Stop retaining a named snapshot
     Delete { volume: String, name: String },
@@ -161,18 +174,29 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
             let commits = admin.list_commits(&volume, until, limit)?.into_iter().map(|commit| {
                 json!({
                     "lsn": commit.lsn,
-                    "time": format_time(commit.time_ms),
+                    "time": format_commit_time(commit.time_ms),
                     "time_ms": commit.time_ms,
                     "device": commit.device,
                     "transaction_id": commit.transaction_id.to_string(),
+                    "is_retained": commit.is_retained,
                 })
             });
-            let columns = ["lsn", "time", "device", "transaction_id"];
+            let columns = ["lsn", "time", "device", "transaction_id", "is_retained"];
             Report::from_list("commits", commits.collect(), &columns)
         }
-        VolumeCommand::Restore { volume, to, base, transaction_id } => {
-            let lsn = admin.restore_volume(&volume, to, base, transaction_id)?;
-            Report::new(json!({ "lsn": lsn }), format!("LSN {lsn} has the content of LSN {to}"))
+        VolumeCommand::Restore { volume, to, at, base, transaction_id } => {
+            SnapshotChoice { snapshot: to, at }.run_command(admin, &volume, |to| {
+                let to = to.expect("--to or --at is required");
+                let get_head = || admin.get_volume_info(&volume).map(|info| info.head.id.lsn);
+                let base = base.map_or_else(get_head, Ok)?;
+                let lsn = admin.restore_volume(&volume, to, base, transaction_id)?;
+                let json = json!({ "lsn": lsn, "restored_lsn": to });
+                Ok(Report::new(json, format!("LSN {lsn} has the content of LSN {to}")))
+            })?
+        }
+        VolumeCommand::SetRetention { volume, duration } => {
+            let info = admin.set_retention(&volume, duration)?;
+            Report::from_fields(convert_volume(&info), &["name", "retention"])
         }
         VolumeCommand::RequireUserVersion { volume, user_version } => {
             admin.set_minimum_user_version(&volume, user_version)?;
@@ -259,6 +283,10 @@ fn convert_volume(info: &VolumeInfo) -> Value {
         "leader": info.leader,
         "stored_bytes": info.stored_bytes,
         "minimum_user_version": info.minimum_user_version,
+        "retention": info.retention_ms.map(|retention_ms| {
+            humantime::format_duration(Duration::from_millis(retention_ms)).to_string()
+        }),
+        "retention_ms": info.retention_ms,
     })
 }
 

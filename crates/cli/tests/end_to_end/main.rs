@@ -11,6 +11,7 @@ mod copied_nodes;
 mod deletion;
 mod documentation;
 mod first_flight;
+mod history;
 mod import_export;
 mod monitoring;
 mod object_storage;

@@ -168,7 +168,7 @@ impl Admin {
         })
     }
 
-    /// Returns the named and the automatic snapshots.
+    /// Returns the named snapshots.
     pub fn list_snapshots(&self, name: &str) -> Result<Vec<NamedSnapshot>> {
         let frames = self.manage_volume(name, VolumeAdminOperation::ListSnapshots)?;
         find_frame(frames, "Snapshots", |frame| match frame {
@@ -276,15 +276,19 @@ impl Admin {
     }
 
     /// A change names this id, so that its retry or late duplicate cannot reach a successor.
-    fn get_volume_id(&self, name: &str) -> Result<VolumeId> {
+    pub(super) fn get_volume_id(&self, name: &str) -> Result<VolumeId> {
         Ok(self.get_volume_info(name)?.head.volume_id)
     }
 
-    fn manage_volume(&self, name: &str, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
+    pub(super) fn manage_volume(
+        &self,
+        name: &str,
+        operation: VolumeAdminOperation,
+    ) -> Result<Vec<Frame>> {
         self.send_operation(&reference_by_name(name), Operation::Admin(operation), false)
     }
 
-    fn manage_volume_by_id(
+    pub(super) fn manage_volume_by_id(
         &self,
         name: &str,
         id: VolumeId,
@@ -299,7 +303,7 @@ impl Admin {
     }
 }
 
-fn read_volume_info(frames: Vec<Frame>) -> Result<VolumeInfo> {
+pub(super) fn read_volume_info(frames: Vec<Frame>) -> Result<VolumeInfo> {
     find_frame(frames, "Volume", |frame| match frame {
         Frame::Admin(AdminReply::Volume(info)) => Some(info),
         _ => None,

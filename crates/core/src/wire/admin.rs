@@ -5,9 +5,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::SnapshotInfo;
-use crate::{LeaseId, Lsn, PageSize, TransactionId, VolumeId};
+use crate::{LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional};
 
-/// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, the rest `admin`.
+/// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, `FindSnapshot` needs
+/// `write`, and the rest `admin`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum VolumeAdminOperation {
     /// Replies `Volume`. An importing volume has no name until its first commit.
@@ -67,6 +68,16 @@ pub enum VolumeAdminOperation {
     SetMinimumUserVersion {
         transaction_id: TransactionId,
         user_version: Option<i32>,
+    },
+    /// Replies `Log` with the commit of the newest retained snapshot at or before a Unix time.
+    FindSnapshot {
+        time_ms: u64,
+    },
+    /// Retains a snapshot of each minute for `retention_ms`, and no older hourly one. `None` selects
+    /// the cluster's periods. Replies `Volume`.
+    SetRetention {
+        transaction_id: TransactionId,
+        retention_ms: Option<u64>,
     },
 }
 
@@ -133,6 +144,9 @@ pub struct VolumeInfo {
     pub minimum_user_version: Option<i32>,
     /// The first commit of a write that was queued before its replica's first sync.
     pub first_undated_lsn: Option<Lsn>,
+    /// Set by [`VolumeAdminOperation::SetRetention`].
+    #[serde(with = "Optional::<88>")]
+    pub retention_ms: Option<u64>,
 }
 
 /// A volume that can still be undeleted.
@@ -153,9 +167,20 @@ pub struct CommitInfo {
     pub time_ms: u64,
     pub device: String,
     pub transaction_id: TransactionId,
+    /// Whether the snapshot that the commit made can still be read.
+    #[serde(with = "Optional::<80>")]
+    pub is_retained: bool,
 }
 
-/// A snapshot that is retained by name, or as an automatic hourly one.
+impl From<&OutcomeRecord> for CommitInfo {
+    /// Leaves `is_retained` false.
+    fn from(record: &OutcomeRecord) -> Self {
+        let OutcomeRecord { lsn, time_ms, transaction_id, .. } = *record;
+        Self { lsn, time_ms, device: record.device.clone(), transaction_id, is_retained: false }
+    }
+}
+
+/// A snapshot that is retained by name, or as an hourly one of release 0.3.0 or earlier.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NamedSnapshot {
     pub name: String,

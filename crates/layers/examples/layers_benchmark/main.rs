@@ -4,14 +4,17 @@
 //! cargo run --release -p lazypage-layers --example layers_benchmark -- deltas
 //! cargo run --release -p lazypage-layers --example layers_benchmark -- large [PAGES] [COMMITS]
 //! cargo run --release -p lazypage-layers --example layers_benchmark -- fleet [VOLUMES] [COMMITS_PER_SECOND]
+//! cargo run --release -p lazypage-layers --example layers_benchmark -- retention [JOBS] [COMMITS_PER_MINUTE]
 //! ```
 //!
 //! `large` needs about 2 KB of memory a page: 15 GB at its default of 5 million pages.
 
 mod deltas;
 mod fleet;
+mod jobs;
 mod large;
 mod pages;
+mod retention;
 #[path = "../../tests/support/mod.rs"]
 mod support;
 
@@ -27,8 +30,11 @@ async fn main() {
             large::run_benchmark(parse_count(1, 5_000_000), parse_count(2, 500_000)).await
         }
         Some("fleet") => fleet::run_benchmark(parse_count(1, 400), parse_count(2, 200)).await,
+        Some("retention") => {
+            retention::run_benchmark(parse_count(1, 100_000), parse_count(2, 2)).await
+        }
         _ => {
-            eprintln!("usage: layers_benchmark deltas|large|fleet");
+            eprintln!("usage: layers_benchmark deltas|large|fleet|retention");
             std::process::exit(2);
         }
     }

@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use lazypage_core::Lsn;
 
+use crate::LsnSet;
+
 /// The retained snapshots of a volume and its record floor. The default retains everything.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq)]
 pub struct Retention {
     retained_from: Lsn,
     /// Sorted, distinct and below `retained_from`.
     older_lsns: Arc<[Lsn]>,
+    /// Disjoint from `older_lsns`. Only those below `retained_from` count.
+    periodic_lsns: LsnSet,
     record_floor: Lsn,
 }
 
@@ -27,7 +31,14 @@ impl Retention {
             older_lsns.into_iter().filter(|&lsn| lsn < retained_from).collect();
         older_lsns.sort_unstable();
         older_lsns.dedup();
-        Self { retained_from, older_lsns: older_lsns.into(), record_floor }
+        Self { retained_from, older_lsns: older_lsns.into(), record_floor, ..Self::default() }
+    }
+
+    /// Also retains `periodic_lsns`. The cost does not depend on their number.
+    pub fn with_periodic_lsns(self, periodic_lsns: LsnSet) -> Self {
+        let older_lsns = self.older_lsns.iter().copied();
+        let older_lsns = older_lsns.filter(|&lsn| !periodic_lsns.contains(lsn)).collect();
+        Self { older_lsns, periodic_lsns, ..self }
     }
 
     pub(crate) fn get_retained_from(&self) -> Lsn {
@@ -42,6 +53,7 @@ impl Retention {
     pub(crate) fn count_retained(&self, lsns: Range<Lsn>) -> u64 {
         let count_below = |end: Lsn| {
             self.older_lsns.partition_point(|&lsn| lsn < end) as u64
+                + self.periodic_lsns.count_below(end.min(self.retained_from))
                 + end.saturating_sub(self.retained_from)
         };
         count_below(lsns.end).saturating_sub(count_below(lsns.start))

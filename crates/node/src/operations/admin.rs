@@ -79,6 +79,13 @@ pub async fn run_admin_operation(
         SetMinimumUserVersion { transaction_id, user_version } => {
             return shard.set_minimum_user_version(volume_id, transaction_id, user_version).await;
         }
+        FindSnapshot { time_ms } => {
+            AdminReply::Log(vec![shard.find_snapshot_by_time(volume_id, time_ms).await?])
+        }
+        SetRetention { transaction_id, retention_ms } => {
+            shard.set_retention(volume_id, transaction_id, retention_ms).await?;
+            describe_volume(context, volume_id)?
+        }
     };
     context.sink.send_frame(&Frame::Admin(reply)).await
 }

@@ -79,7 +79,8 @@ fn describe_volume(volume: &Volume) -> VolumeState<VolumeId> {
             retention.get_snapshot_floor(),
             retention.iter_old_pins(),
             retention.get_record_floor(),
-        ),
+        )
+        .with_periodic_lsns(retention.get_periodic_snapshots().get_lsns().clone()),
     }
 }
 

@@ -48,6 +48,15 @@ impl Floor {
         self.steps.iter_mut().for_each(|step| step.0 = translate(step.0));
     }
 
+    /// Moves the steps that were scheduled for `old_ms` to where `new_ms` puts them, never earlier.
+    /// A step of `old_ms` may have been rounded up, so `new_ms` = 0 takes all steps at once instead.
+    pub fn change_retention(&mut self, old_ms: u64, new_ms: u64) {
+        self.translate_deadlines(|deadline_ms| match new_ms {
+            0 => 0,
+            _ => deadline_ms.saturating_add(new_ms).saturating_sub(old_ms),
+        });
+    }
+
     /// Takes the steps that are due at `now_ms`.
     pub fn apply_expiry(&mut self, now_ms: u64) {
         while let Some((_, lsn)) = self.steps.pop_front_if(|step| step.0 <= now_ms) {

@@ -5,6 +5,7 @@
 
 mod devices;
 mod floor;
+mod periodic;
 mod released;
 mod retention;
 mod slots;

@@ -1,9 +1,9 @@
-//! Which snapshots of a volume are retained: recent, leased, named and hourly ones.
+//! Which snapshots of a volume are retained: recent, leased, named and periodic ones.
 //!
 //! Invariants:
-//! - A snapshot is retained if it is at or above the snapshot floor, or pinned.
+//! - A snapshot is retained if it is at or above the snapshot floor, pinned, or periodic.
 //! - A snapshot that is not retained never becomes retained again. Compaction relies on this.
-//! - Every lease, name and hourly snapshot holds one reference to the pin of its LSN.
+//! - Every lease, name and hourly snapshot of an earlier release holds one reference to the pin of its LSN.
 
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
@@ -17,8 +17,11 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::floor::Floor;
-use crate::command::{RetentionPeriods, Timestamp};
+use super::{
+    floor::Floor,
+    periodic::{HOUR_MS, PeriodicSnapshots},
+};
+use crate::command::{PeriodicRetention, RetentionPeriods, Timestamp};
 
 /// The limit on the (lease id, LSN) pairs that one device holds on one volume. A lease above it is
 /// refused: evicting an older one would break the promise made to a clone of the device.
@@ -26,7 +29,6 @@ pub const MAX_LEASES_PER_DEVICE: u32 = 10_000;
 /// The limit on the named snapshots of one volume.
 pub const MAX_NAMED_SNAPSHOTS: usize = 10_000;
 
-const HOUR_MS: u64 = 60 * 60 * 1000;
 const HOURLY_PREFIX: &str = "hourly-";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,10 +87,12 @@ pub(crate) struct Retention {
     /// The LSN and the creation time of each name.
     names: BTreeMap<String, (Lsn, u64)>,
     hourly_snapshots: VecDeque<HourlySnapshot>,
+    /// The volume's creation, or its last entry in `hourly_snapshots`.
     last_hourly_ms: u64,
     /// Counts the changes that may have made stored data collectable.
     release_count: u64,
     shortest_record_period: Option<RecordPeriod>,
+    periodic: PeriodicSnapshots,
 }
 
 /// The time for which commits have kept their outcome records.
@@ -122,14 +126,42 @@ impl Retention {
         self.release_count
     }
 
-    /// Returns the retained LSNs below the snapshot floor, ascending.
+    pub fn get_periodic_snapshots(&self) -> &PeriodicSnapshots {
+        &self.periodic
+    }
+
+    /// Sets the volume's own retention of periodic snapshots, and expires those that exceed it.
+    pub fn set_volume_retention(
+        &mut self,
+        retention_ms: Option<u64>,
+        cluster_periods: PeriodicRetention,
+        now_ms: u64,
+    ) {
+        self.periodic.set_volume_retention(retention_ms, cluster_periods);
+        self.apply_expiry(now_ms);
+    }
+
+    /// Returns the highest retained LSN at or below `lsn`, which must not be above the head.
+    pub fn find_retained_lsn(&self, lsn: Lsn) -> Option<Lsn> {
+        if lsn >= self.get_snapshot_floor() {
+            return Some(lsn);
+        }
+        let periodic_lsns = self.periodic.get_lsns();
+        let periodic_lsn =
+            periodic_lsns.rank(lsn).checked_sub(1).and_then(|rank| periodic_lsns.select(rank));
+        self.pins.0.range(..=lsn).next_back().map(|(&lsn, _)| lsn).max(periodic_lsn)
+    }
+
+    /// Returns the pinned LSNs below the snapshot floor, ascending.
     pub fn iter_old_pins(&self) -> impl Iterator<Item = Lsn> {
         self.pins.0.range(..self.get_snapshot_floor()).map(|(&lsn, _)| lsn)
     }
 
     /// Returns whether `lsn`, which must not be above the head, is retained.
     pub fn is_retained(&self, lsn: Lsn) -> bool {
-        lsn >= self.get_snapshot_floor() || self.pins.0.contains_key(&lsn)
+        lsn >= self.get_snapshot_floor()
+            || self.pins.0.contains_key(&lsn)
+            || self.periodic.get_lsns().contains(lsn)
     }
 
     /// Returns the id and page count of a pinned snapshot.
@@ -137,17 +169,29 @@ impl Retention {
         self.pins.0.get(&lsn).map(|pin| (SnapshotId { lsn, hash: pin.hash }, pin.page_count))
     }
 
-    /// Records that a commit superseded `previous`. The first commit of an hour keeps `previous`
-    /// as the hourly snapshot, so an idle volume needs no timer.
+    /// Records that a commit, whose record has the Unix time `commit_time_ms`, superseded `previous`.
     pub fn record_commit(
         &mut self,
         previous: SnapshotInfo,
         time: Timestamp,
+        commit_time_ms: u64,
         periods: RetentionPeriods,
     ) {
         let lsn = previous.id.lsn;
         self.snapshot_floor.schedule_step(lsn + 1, time.clock_ms, periods.snapshot_ms);
-        self.record_floor.schedule_step(lsn + 1, time.clock_ms, periods.record_ms);
+        // The time of a periodic snapshot is in its outcome record.
+        let record_ms = periods.record_ms.max(self.periodic.get_volume_retention_ms().unwrap_or(0));
+        self.record_floor.schedule_step(lsn + 1, time.clock_ms, record_ms);
+        if let Some(cluster_periods) = periods.periodic {
+            let age_ms = time.clock_ms.saturating_sub(self.last_hourly_ms);
+            self.periodic.record_commit(
+                lsn,
+                commit_time_ms,
+                time.clock_ms,
+                age_ms,
+                cluster_periods,
+            );
+        }
         // A shorter period counts until the current one would have dropped its records too.
         if self.shortest_record_period.is_none_or(|shortest| {
             periods.record_ms <= shortest.record_ms
@@ -308,6 +352,7 @@ impl Retention {
         self.lease_deadline_ms = self.lease_deadline_ms.map(translate);
         self.snapshot_floor.translate_deadlines(translate);
         self.record_floor.translate_deadlines(translate);
+        self.periodic.translate_deadlines(translate);
         if let Some(period) = &mut self.shortest_record_period {
             period.last_commit_ms = translate(period.last_commit_ms);
         }
@@ -323,6 +368,7 @@ impl Retention {
             self.snapshot_floor.get_next_deadline(),
             self.record_floor.get_next_deadline(),
             self.lease_deadline_ms,
+            self.periodic.get_next_deadline(),
             self.hourly_snapshots.front().map(|snapshot| snapshot.deadline_ms),
         ];
         deadlines.into_iter().flatten().min()
@@ -333,6 +379,7 @@ impl Retention {
         let floors = (self.get_snapshot_floor(), self.get_record_floor());
         self.snapshot_floor.apply_expiry(now_ms);
         self.record_floor.apply_expiry(now_ms);
+        self.release_count += u64::from(self.periodic.apply_expiry(now_ms));
         while let Some(hourly) = self.hourly_snapshots.pop_front_if(|s| s.deadline_ms <= now_ms) {
             self.unpin_snapshot(hourly.lsn);
         }

@@ -8,7 +8,9 @@ use proptest::{collection::vec, prelude::*};
 use super::*;
 use crate::{
     checkpoint::{Checkpoint, CheckpointId},
-    command::{RetentionPeriods, StoredChunk, TailCommit, TailEntry, UploadKey, Write},
+    command::{
+        PeriodicRetention, RetentionPeriods, StoredChunk, TailCommit, TailEntry, UploadKey, Write,
+    },
 };
 
 const ID: VolumeId = VolumeId([1; 16]);
@@ -18,6 +20,7 @@ const PERIODS: RetentionPeriods = RetentionPeriods {
     snapshot_ms: 15 * MINUTE_MS,
     record_ms: 48 * HOUR_MS,
     hourly_ms: 24 * HOUR_MS,
+    periodic: None,
 };
 
 fn create_command(clock_ms: u64, operation: Operation) -> Command {
@@ -98,6 +101,34 @@ fn recent_and_hourly_snapshots_expire_on_time() {
     state.apply_command(create_command(100 * HOUR_MS, Operation::Tick)).unwrap();
     let retention = &state.get_volume(ID).unwrap().retention;
     assert_eq!((retention.iter_old_pins().count(), retention.get_record_floor()), (0, 1800));
+    assert_eq!(state.get_next_deadline(), None);
+}
+
+#[test]
+fn minute_and_hour_snapshots_expire_on_time_and_keep_checkpoints_small() {
+    let mut state = create_state();
+    let periodic = Some(PeriodicRetention { minute_ms: 24 * HOUR_MS, hour_ms: 720 * HOUR_MS });
+    // The commit of minute N makes LSN N, which is the head at the end of that minute.
+    let last_lsn = 35 * 24 * 60;
+    for minute in 1..=last_lsn {
+        let mut command = create_commit(&state, minute * MINUTE_MS);
+        if let Operation::Volume(_, VolumeOperation::Write(write)) = &mut command.operation {
+            write.periods = RetentionPeriods { hourly_ms: 0, periodic, ..PERIODS };
+        }
+        state.apply_command(command).unwrap();
+    }
+    let retention = state.get_volume(ID).unwrap().retention.clone();
+    for lsn in 1..=last_lsn {
+        let (age, period) = (last_lsn - lsn, if lsn % 60 == 59 { 720 * 60 } else { 24 * 60 });
+        assert!(age > period || retention.is_retained(lsn), "LSN {lsn} expired early");
+        assert!(age <= period * 17 / 16 + 1 || !retention.is_retained(lsn), "LSN {lsn} is kept");
+    }
+    let encoded = lazypage_core::format::encode_value(&retention);
+    assert!(encoded.len() < 8000, "the retention takes {} bytes", encoded.len());
+    assert_eq!(lazypage_core::format::Input::Record.decode_value(&encoded).ok(), Some(retention));
+
+    state.apply_command(create_command(2000 * HOUR_MS, Operation::Tick)).unwrap();
+    assert_eq!(state.get_volume(ID).unwrap().retention.find_retained_lsn(last_lsn - 1), None);
     assert_eq!(state.get_next_deadline(), None);
 }
 

@@ -126,6 +126,7 @@ impl Volume {
             stored_bytes: self.get_stored_bytes() + self.tail.get_byte_count(),
             minimum_user_version: self.head.minimum_user_version,
             first_undated_lsn: self.first_undated_lsn,
+            retention_ms: self.retention.get_periodic_snapshots().get_volume_retention_ms(),
         }
     }
 
@@ -319,6 +320,9 @@ impl Volume {
                 self.values.release_values(&device, &digests, deadline_ms);
                 self.values.apply_expiry(time.clock_ms);
             }
+            VolumeOperation::SetRetention { retention_ms, cluster_periods } => {
+                self.retention.set_volume_retention(retention_ms, cluster_periods, time.clock_ms);
+            }
         }
         Ok(())
     }
@@ -368,7 +372,7 @@ impl Volume {
             let previous = self.head.snapshot;
             commit.previous_page_count = previous.page_count;
             commit.page_size = previous.page_size;
-            self.retention.record_commit(previous, time, write.periods);
+            self.retention.record_commit(previous, time, entry.record.time_ms, write.periods);
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
             if write.is_undated {

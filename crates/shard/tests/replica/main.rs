@@ -9,6 +9,7 @@ mod keys;
 mod ownership;
 mod random_faults;
 mod rebuild;
+mod snapshot_times;
 mod staging;
 mod support;
 mod values;

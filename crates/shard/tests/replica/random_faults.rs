@@ -16,10 +16,10 @@ use crate::support::*;
 const STEP_COUNT: usize = 400;
 const MAX_PAGE_COUNT: u32 = 60;
 
-struct Scenario {
-    cluster: TestShard,
-    rng: StdRng,
-    models: Vec<VolumeModel>,
+pub struct Scenario {
+    pub cluster: TestShard,
+    pub rng: StdRng,
+    pub models: Vec<VolumeModel>,
     /// The volume index, id and LSN of each acknowledged lease that was not released.
     leases: Vec<(usize, LeaseId, Lsn)>,
     leased_read_count: usize,
@@ -27,7 +27,7 @@ struct Scenario {
 }
 
 /// Returns `None` for a transient error, and panics on any other.
-fn accept_transient<T>(result: Result<T>) -> Option<T> {
+pub fn accept_transient<T>(result: Result<T>) -> Option<T> {
     result.inspect_err(|error| assert!(error.kind.is_transient(), "{error}")).ok()
 }
 
@@ -60,7 +60,7 @@ impl Scenario {
         }
     }
 
-    async fn run_step(&mut self) {
+    pub async fn run_step(&mut self) {
         let leader = self.cluster.wait_for_any_leader().await;
         let volume_index = self.rng.random_range(0..self.models.len());
         let volume_id = self.models[volume_index].id;
@@ -181,7 +181,7 @@ impl Scenario {
     }
 }
 
-fn get_seeds() -> Range<u64> {
+pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("LAZYPAGE_SHARD_SEEDS") else { return 0..12 };
     let (first, end) = text.split_once("..").expect("LAZYPAGE_SHARD_SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
@@ -189,14 +189,21 @@ fn get_seeds() -> Range<u64> {
 
 #[test]
 fn leased_snapshots_survive_constant_collection_and_faults() {
-    for seed in get_seeds() {
+    run_scenarios(get_seeds(), async |scenario| {
+        for _ in 0..STEP_COUNT {
+            scenario.run_step().await;
+        }
+    });
+}
+
+/// Runs `run_steps` on a new scenario for each of `seeds`, and then checks the final state.
+pub fn run_scenarios(seeds: impl Iterator<Item = u64>, run_steps: impl AsyncFn(&mut Scenario)) {
+    for seed in seeds {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_time().start_paused(true).build().unwrap().block_on(async {
             let mut scenario = Scenario::start(seed).await;
-            for _ in 0..STEP_COUNT {
-                scenario.run_step().await;
-            }
+            run_steps(&mut scenario).await;
             scenario.verify_final_state().await;
         });
     }

@@ -88,6 +88,8 @@ pub struct VolumeModel {
     pub outcome_count: u64,
     /// Whether inline commits have deltas, as those of a writer that has read its base pages.
     pub uses_deltas: bool,
+    /// The Unix time of the next commit.
+    pub time_ms: u64,
     last_seed: u64,
 }
 
@@ -100,6 +102,7 @@ impl VolumeModel {
             snapshots: vec![initial],
             outcome_count: 0,
             uses_deltas: true,
+            time_ms: 1,
             last_seed: u64::from(number) << 32,
         }
     }
@@ -153,7 +156,7 @@ impl VolumeModel {
             transaction_id,
             digest: Digest::default(),
             device: "tablet".into(),
-            time_ms: 1,
+            time_ms: self.time_ms,
             lsn: next.unwrap_or(base).lsn,
             outcome: match next {
                 Some(snapshot) => Outcome::Committed { snapshot, rows },

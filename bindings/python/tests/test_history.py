@@ -1,0 +1,30 @@
+"""Earlier snapshots of a volume."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+import lazypage
+
+SCHEMA = "CREATE TABLE job (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO job VALUES (1, 'open')"
+ReadRows = Callable[[str, str], list[tuple[object, ...]]]
+
+
+def test_restore_by_time(
+    create_volume: Callable[[str], str], read_committed_rows: ReadRows
+) -> None:
+    client, volume = lazypage.Client(), create_volume(SCHEMA)
+    client.set_retention(volume, timedelta(days=30))
+    imported = client.find_snapshot(volume, datetime.now(UTC))
+    with client.open_replica(volume, "office") as replica:
+        replica.sync()
+        replica.execute("DELETE FROM job")
+    assert client.find_snapshot(volume, datetime.now(UTC)).lsn == 2
+    assert client.find_snapshot(volume, imported.time).lsn == imported.lsn == 1
+    with pytest.raises(lazypage.Error, match="no commit at or before"):
+        client.find_snapshot(volume, imported.time - timedelta(milliseconds=1))
+    with pytest.raises(lazypage.StaleSnapshotError):
+        client.restore_volume(volume, imported.lsn, base=1)
+    assert client.restore_volume(volume, imported.lsn) == 3
+    assert read_committed_rows(volume, "SELECT * FROM job") == [(1, "open")]

@@ -1,0 +1,85 @@
+//! Finds a snapshot by its time, and sets how long periodic snapshots are retained.
+
+use std::time::Duration;
+
+use lazypage_core::{Lsn, Result, TransactionId, VolumeId, bail, wire::CommitInfo};
+
+use crate::{
+    Shard,
+    command::{Operation, PeriodicRetention, VolumeOperation},
+    shard::convert_to_millis,
+};
+
+/// The limit on a volume's own retention. A volume that is written in every minute of it adds
+/// about 1 MB to each checkpoint.
+const MAX_RETENTION_DAYS: u64 = 366;
+
+impl Shard {
+    pub(crate) fn get_periodic_retention(&self) -> PeriodicRetention {
+        let config = &self.config;
+        let has_minutes = config.snapshot_retention >= Duration::from_secs(60);
+        PeriodicRetention {
+            minute_ms: if has_minutes { convert_to_millis(config.minute_retention) } else { 0 },
+            hour_ms: convert_to_millis(config.hourly_retention),
+        }
+    }
+
+    /// Retains a snapshot of each minute for `retention_ms`, and no older hourly one, once for each
+    /// `transaction_id`. `None` selects the cluster's periods.
+    pub async fn set_retention(
+        &self,
+        volume_id: VolumeId,
+        transaction_id: TransactionId,
+        retention_ms: Option<u64>,
+    ) -> Result<()> {
+        if retention_ms > Some(MAX_RETENTION_DAYS * 24 * 60 * 60 * 1000) {
+            bail!(LimitExceeded, "the retention is above the limit of {MAX_RETENTION_DAYS} days");
+        }
+        let cluster_periods = self.get_periodic_retention();
+        let operation = VolumeOperation::SetRetention { retention_ms, cluster_periods };
+        let operation = Operation::Deduplicated(transaction_id, volume_id, operation);
+        self.propose_operation(operation).await.map(drop)
+    }
+
+    /// Returns the commit of the newest retained snapshot at or before the Unix time `time_ms`.
+    ///
+    /// A commit has the time of its leader's clock. If that has moved backwards, a later snapshot
+    /// may qualify too, but the result is never after `time_ms`.
+    pub async fn find_snapshot_by_time(
+        &self,
+        volume_id: VolumeId,
+        time_ms: u64,
+    ) -> Result<CommitInfo> {
+        // The commits up to `low` are at or before the time, or have no record.
+        let (mut low, mut high) = (0, self.get_head(volume_id)?.snapshot.id.lsn);
+        while low < high {
+            let middle = low + (high - low).div_ceil(2);
+            match self.find_commit(volume_id, middle).await? {
+                Some(commit) if commit.time_ms > time_ms => high = middle - 1,
+                _ => low = middle,
+            }
+        }
+        let name = self.get_volume_info(volume_id)?.name;
+        if low == 0 {
+            bail!(SnapshotNotFound, "volume {name:?} has no commit at or before that time");
+        }
+        let find_retained_lsn = |lsn| -> Result<_> {
+            Ok(self.lock_state().get_volume(volume_id)?.retention.find_retained_lsn(lsn))
+        };
+        while let Some(lsn) = find_retained_lsn(low)?
+            && let Some(commit) = self.find_commit(volume_id, lsn).await?
+        {
+            if commit.time_ms <= time_ms && commit.is_retained {
+                return Ok(commit);
+            }
+            low = lsn - 1;
+        }
+        bail!(SnapshotExpired, "volume {name:?} retains no snapshot from that time or before it")
+    }
+
+    /// Returns the commit `lsn`, unless its outcome record has expired.
+    async fn find_commit(&self, volume_id: VolumeId, lsn: Lsn) -> Result<Option<CommitInfo>> {
+        let commits = self.list_commits(volume_id, Some(lsn), 1).await?;
+        Ok(commits.into_iter().find(|commit| commit.lsn == lsn))
+    }
+}
