@@ -49,6 +49,8 @@ class BindingDevice(Workload):
         self.open_replica(config.replica_directory)
         self.retried_operation_ids: set[str | None] = set()
         self.recent_writes: deque[tuple[str, str]] = deque(maxlen=20)
+        # The encoded rows of each watch's latest report, by its SQL.
+        self.watched_rows: dict[str, str | None] = {}
 
     def open_replica(self, directory: str) -> None:
         config = self.config
@@ -462,6 +464,23 @@ class BindingDevice(Workload):
             if report := subscription.wait_for_snapshot(2):
                 event.update(lsn=report.lsn, committed=report.committed)
 
+    def run_watch_thread(self, replica: lazypage.Replica, sql: str, replica_id: str) -> None:
+        """Records each report as a read."""
+        fields = {"sql": sql, "replica": replica_id, "watch": f"{self.config.process_id}/{sql}"}
+        start_time, watch = time.monotonic(), replica.watch(sql)
+        while True:
+            with self.recorder.record_call("read", confirmed_only=False, **fields) as event:
+                # The thread of another watch may have computed the result before this call.
+                if replica is not self.replica:
+                    event["start"] = start_time
+                event.update(self.describe_result(sql, next(watch)))
+            self.watched_rows[sql] = event.get("rows")
+
+    def run_own_watch_thread(self) -> None:
+        """Watches rows that the other threads write."""
+        sql = self.random.choice([JOB_QUERY, TOTAL_QUERY, *[f"{LIST_QUERY_PREFIX}0"] * 2])
+        self.run_watch_thread(self.replica, sql, self.config.replica_id)
+
     def run_append_thread(self) -> None:
         """Keeps a write in flight beside those of the main thread."""
         while True:
@@ -472,7 +491,8 @@ class BindingDevice(Workload):
         # Precedes the first sync, to check the snapshot that the previous process left on disk.
         self.run_random_query()
         threading.Thread(target=self.run_reader_thread, daemon=True).start()
-        for target in (self.run_subscription_thread, self.run_append_thread):
+        targets = (self.run_subscription_thread, self.run_append_thread, self.run_own_watch_thread)
+        for target in targets:
             if self.random.random() < 0.3:
                 threading.Thread(target=target, daemon=True).start()
         is_pinned = has_synced = False

@@ -37,6 +37,8 @@ P9.1, W14, W17                         WrongWriteResult, WrongRowid, WrongParent
 P9.2, L1                               OwnWriteOmitted, OwnWriteShownTwice, WrongView,
                                        OwnCommitInvisible, UnchangedWriteInvisible
 L2                                     PinNotResident
+P11                                    WrongRead, WatchRegression, UnchangedRowsReported,
+                                       MissedChange, StuckWatcher
 
 The exit code is 0 only if there is no violation and every injected violation is detected. The last
 line of output is a summary. The seed fixes the random choices, but not the scheduling.
@@ -78,12 +80,14 @@ REQUIRED_COUNTS = (
     "acknowledgements checked",
     "bank totals checked",
     "finals compared with the model",
+    "last changes of watches checked",
     "overwrites checked",
     "preconditions checked",
     "queued writes checked",
     "reads compared with the model",
     "reads of own writes checked",
     "syncs checked",
+    "watch reports compared with the model",
 )
 # These occur about 20 times a minute, so only a run of LONG_RUN_SECONDS requires them.
 RARE_COUNTS = ("conflict listings checked", "returned rowids checked")

@@ -31,6 +31,7 @@ from common import (
     encode_rows,
     encode_tables,
 )
+from watch_checker import find_watch_violations
 
 
 @dataclass(frozen=True)
@@ -125,6 +126,8 @@ class VolumeChecker:
         self.check_own_writes()
         self.check_access()
         self.check_listings()
+        for violation in find_watch_violations(self.events_by_type["read"]):
+            self.add_violation(*violation)
         final = next((event for event in self.events_by_type["final"] if "log" in event), None)
         if final is None:
             self.add_violation(
@@ -593,6 +596,9 @@ class VolumeChecker:
         for event in self.events_by_type["write"]:
             if "lsn" in event and self.invocations[event["operation"]]["workload"] == "flag":
                 flag_results[event["lsn"]].append(event)
+        watch_checks: dict[int, list[Event]] = defaultdict(list)
+        for event in self.events_by_type["watch_check"]:
+            watch_checks[event["expected_lsn"]].append(event)
         saved_models: dict[int, bytes] = {}
         for event in [*self.events_by_type["export"], final]:
             if "tables" in event:
@@ -612,7 +618,12 @@ class VolumeChecker:
                     flag_id = self.invocations[event["operation"]]["flag_id"]
                     if not model.execute("SELECT 1 FROM flag WHERE id = ?", [flag_id]).fetchall():
                         self.add_violation("LostCommit", f"flag {flag_id} is absent", event)
+                for event in watch_checks[lsn]:
+                    self.counts["last changes of watches checked"] += 1
+                    if event["rows"] != (rows := encode_rows(model.execute(event["sql"]))):
+                        self.add_violation("MissedChange", f"expected {rows}", event)
                 for event in reads.pop(lsn, []):
+                    self.counts["watch reports compared with the model"] += "watch" in event
                     self.counts[f"{event['type']}s compared with the model"] += 1
                     if "jobs" in event:
                         self.check_job_rows(event, lsn)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
+from watch_device import WatchDevice
 from workload import DeviceConfig
 
 
@@ -30,6 +31,8 @@ def run_device(config: DeviceConfig) -> None:
     threading.Thread(target=exit_with_parent, daemon=True).start()
     if config.role == "extension":
         ExtensionDevice(config).run_writer()
+    elif config.role == "watcher":
+        WatchDevice(config).run_watcher()
     else:
         device = BindingDevice(config)
         getattr(device, f"run_{config.role}")()

@@ -186,6 +186,9 @@ class Experiment:
             ("subscriber", managed, 0, "read", ""),
             ("waker", contended, 0.1, "write", "quic"),
             ("exporter", contended, 0, "write", ""),
+            ("watcher", probes[0], 0.2, "submit", ""),
+            ("watcher", probes[1], 0.2, "submit", "quic"),
+            ("watcher", probes[2], 0.2, "submit", "https"),
         ]
         for index, (role, volume, delay_seconds, access, protocol) in enumerate(roles):
             directories = (str(self.directory), str(self.options.binary_directory))
@@ -624,6 +627,16 @@ class Experiment:
         self.record_failure("StuckCluster", f"{message}; see stuck-status.json")
         return False
 
+    def wait_for_watchers(self) -> None:
+        """Waits until each watcher has checked the change that was pending during the last fault."""
+        start_time = time.time()
+        paths = [self.directory / f"{volume}.watched" for volume in self.volumes[:3]]
+        if not wait_until(
+            lambda: all(path.exists() and path.stat().st_mtime > start_time for path in paths),
+            2 * RECOVERY_TIMEOUT_SECONDS,
+        ):
+            self.record_failure("StuckWatcher", "a watcher has not finished its check")
+
     def wait_for_repair(self) -> None:
         """Waits until each store has reported three copies of all its objects."""
         time.sleep(15)  # A scrub finds the corrupt copies.
@@ -774,6 +787,7 @@ class Experiment:
                 threads.append(threading.Thread(target=self.run_background_task, args=(task,)))
                 threads[-1].start()
             if self.inject_server_faults():
+                self.wait_for_watchers()
                 stop_devices()
                 self.record_final_state()
         finally:

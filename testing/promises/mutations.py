@@ -20,7 +20,14 @@ def generate_added_events(
     expiry = base | {"type": "export", "snapshot": 1, "error": "SnapshotExpired"}
     later_export = {"type": "export", "snapshot": 1, "start": sync["time"] + 1, "tables": {}}
     flag_read = {"type": "read", "sql": HEAD_QUERY, "own_flag_operation": "", "rows": "[(0,)]"}
+    report = call | {"type": "read", "sql": HEAD_QUERY, "watch": "w", "confirmed_only": True}
+    report |= {"lsn": sync["lsn"], "rows": encode_rows([(sync["lsn"],)]), "included_write_count": 0}
+    older_rows = encode_rows([(sync["lsn"] - 1,)])
+    watch_check = {"type": "watch_check", "sql": HEAD_QUERY, "expected_lsn": sync["lsn"]}
     additions = {
+        "WatchRegression": [report, report | {"lsn": sync["lsn"] - 1, "rows": older_rows}],
+        "UnchangedRowsReported": [report, report],
+        "MissedChange": [call | watch_check | {"rows": older_rows}],
         "RevokedDeviceServed": [interval | {"type": "revocation", "target": sync["device"]}],
         "DeletedVolumeServed": [interval | {"type": "deletion"}],
         "UnfoundedRefusal": [call | {"type": "sync", "error": "VolumeNotFound"}],

@@ -200,10 +200,29 @@ private fun checkTokenRefresh(config: String) {
     replica.assertStatus(1200, "urgent")
 }
 
+private fun checkWatch(client: Client) {
+    val tablet = client.openReplica(VOLUME, "conformance-watch")
+    val office = client.openReplica(VOLUME, "conformance-watch-office")
+    val watch = tablet.watch(READ_STATUS, listOf(Value.Integer(41)))
+    fun assertNextStatus(expected: String) =
+        watch.waitForRows(120_000U)!!.also { assertEqual(it.rows, listOf(listOf(Value.Text(expected)))) }
+    assertNextStatus("scheduled")
+    office.setStatus(42, "urgent")
+    office.setStatus(41, "urgent")
+    val screen = assertNextStatus("urgent")
+    tablet.setOffline(true)
+    tablet.setStatus(41, "done", WriteOptions(basedOn = listOf(screen.readToken)))
+    assertNextStatus("done")
+    val waiter = thread { watch.waitForRows() }
+    watch.cancel()
+    waiter.join()
+}
+
 fun main() {
     val config = File(System.getenv("LAZYPAGE_CONFIG")).readText()
     runScenario(Client(config))
     checkTokenRefresh(config)
+    checkWatch(Client(config))
     checkConnection(Client(config))
     checkContendedTransactions(Client(config))
     // The example of docs/reference/mobile.md, which the build extracts.

@@ -5,6 +5,7 @@
 mod conflicts;
 mod connection;
 mod types;
+mod watch;
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 pub use conflicts::*;
 pub use connection::*;
 pub use types::*;
+pub use watch::*;
 
 uniffi::setup_scaffolding!("lazypage");
 
@@ -83,8 +85,8 @@ impl Client {
     }
 }
 
-/// A device's partial copy of one volume. Its directory is locked until it, its connections and
-/// its subscriptions are closed.
+/// A device's partial copy of one volume. Its directory is locked until it, its connections, its
+/// watches and its subscriptions are closed.
 #[derive(uniffi::Object)]
 pub struct Replica(client::Replica);
 

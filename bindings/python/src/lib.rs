@@ -23,6 +23,7 @@ mod handle;
 mod history;
 mod replica;
 mod results;
+mod watch;
 
 use std::{
     path::PathBuf,
@@ -174,5 +175,6 @@ mod _native {
         results::{
             OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
         },
+        watch::Watch,
     };
 }

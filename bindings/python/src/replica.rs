@@ -22,6 +22,7 @@ use crate::{
         OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
         convert_writes,
     },
+    watch::Watch,
 };
 
 /// How long `close` waits for the calls of other threads, which no longer use the network.
@@ -226,6 +227,17 @@ impl Replica {
 
     fn discard_write(&self, py: Python<'_>, transaction_id: &str) -> PyResult<()> {
         self.run_call(py, |replica| replica.discard_write(transaction_id.parse()?))
+    }
+
+    #[pyo3(signature = (sql, parameters=None, *, confirmed_only=false))]
+    fn watch(
+        &self,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+        confirmed_only: bool,
+    ) -> PyResult<Watch> {
+        let (script, options) = (build_script(sql, parameters)?, ReadOptions { confirmed_only });
+        self.add_handle(sql.py(), |replica| replica.watch_script(&script, options)).map(Watch)
     }
 
     fn subscribe(&self, py: Python<'_>) -> PyResult<Subscription> {

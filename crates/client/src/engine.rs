@@ -43,6 +43,9 @@ pub(crate) struct Engine {
     pub options: ReplicaOptions,
     #[cfg(feature = "sql")]
     pub connections: crate::sql::ConnectionPool,
+    /// It is held during waits, so it is only ever taken with `try_lock`.
+    #[cfg(feature = "sql")]
+    pub follower: Mutex<crate::live::Follower>,
     shared: Mutex<Shared>,
     signal: Arc<Signal>,
     weak_self: Weak<Engine>,
@@ -57,6 +60,8 @@ pub(crate) struct Shared {
     pub cached_view: Option<View>,
     /// The replica was reset, and no report has told the application.
     pub has_unreported_reset: bool,
+    #[cfg(feature = "sql")]
+    pub live: crate::live::Registry,
     /// The replies to the device's calls.
     streams: Vec<(CallId, FrameStream)>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
@@ -81,6 +86,14 @@ impl DerefMut for Shared {
     }
 }
 
+#[cfg(feature = "sql")]
+impl Shared {
+    /// Borrows the live queries and the replica together.
+    pub fn split_live_state(&mut self) -> (&mut crate::live::Registry, &ReplicaState) {
+        (&mut self.live, &self.device.state)
+    }
+}
+
 impl Engine {
     pub fn open(
         client: Client,
@@ -96,6 +109,8 @@ impl Engine {
             device: Device::new(state),
             cached_view: None,
             has_unreported_reset: false,
+            #[cfg(feature = "sql")]
+            live: Default::default(),
             streams: Vec::new(),
             watchers: HashMap::new(),
             writer_lock: WriterLock::default(),
@@ -108,6 +123,8 @@ impl Engine {
             options,
             #[cfg(feature = "sql")]
             connections: Default::default(),
+            #[cfg(feature = "sql")]
+            follower: Default::default(),
             shared: Mutex::new(shared),
             weak_self: weak_self.clone(),
             store,
@@ -123,7 +140,7 @@ impl Engine {
     pub fn lock_current(&self) -> MutexGuard<'_, Shared> {
         let mut shared = self.lock();
         if !shared.streams.is_empty() {
-            let waker = Waker::from(self.signal.clone());
+            let waker = self.create_waker();
             if shared.poll_calls(&mut Context::from_waker(&waker), &self.client) {
                 self.signal.notify_waiters();
             }
@@ -146,7 +163,7 @@ impl Engine {
         deadline: Duration,
         mut check: impl FnMut(&mut Shared, &mut Context) -> Option<T>,
     ) -> Option<T> {
-        let waker = Waker::from(self.signal.clone());
+        let waker = self.create_waker();
         loop {
             let generation = self.signal.get_generation();
             if let Some(value) = check(&mut self.lock_current(), &mut Context::from_waker(&waker)) {
@@ -155,6 +172,11 @@ impl Engine {
             let remaining = deadline.checked_sub(self.get_time())?;
             self.signal.wait_for_change(generation, remaining);
         }
+    }
+
+    /// Returns a waker that wakes all waiting threads.
+    pub fn create_waker(&self) -> Waker {
+        Waker::from(self.signal.clone())
     }
 
     pub fn get_time(&self) -> Duration {
@@ -211,7 +233,7 @@ impl Engine {
     }
 
     /// Stores what lets the first request of a later process skip the wait for a handshake.
-    fn save_connection_hints(&self) {
+    pub fn save_connection_hints(&self) {
         let hints = self.client.transport.export_hints();
         self.lock().state.get_cache().save_connection_hints(hints);
     }

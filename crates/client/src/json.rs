@@ -1,7 +1,11 @@
 //! The JSON forms of values, scripts and reports, shared by the command line and the bindings.
 
+#[cfg(feature = "sql")]
+mod event;
 mod report;
 
+#[cfg(feature = "sql")]
+pub use event::convert_event;
 pub use lazypage_core::json::*;
 use lazypage_core::{Result, bail};
 pub use report::*;

@@ -37,6 +37,8 @@ mod engine;
 #[cfg(feature = "native")]
 mod file_store;
 pub mod json;
+#[cfg(feature = "sql")]
+mod live;
 mod outbox;
 mod pages;
 mod pending_write;
@@ -74,6 +76,10 @@ pub use lazypage_replica::{
 };
 #[cfg(feature = "native")]
 pub use lazypage_transport::ClientConfig;
+#[cfg(all(feature = "sql", feature = "native"))]
+pub use live::Driver;
+#[cfg(feature = "sql")]
+pub use live::{Event, EventStream, SyncPolicy, Watch, WatchId};
 pub use outbox::{OutboxWrite, WriteState};
 pub use pages::PageTransaction;
 pub use pending_write::PendingWrite;

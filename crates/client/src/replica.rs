@@ -11,7 +11,7 @@ use lazypage_replica::{Device, DeviceStore, OutboxEntry, SyncId, SyncOutcome};
 
 use crate::{
     Client, OutboxWrite, UploadProgress,
-    engine::{Engine, Retry},
+    engine::{Engine, Retry, Watcher},
 };
 
 /// Receives each page that a transaction reads from a snapshot.
@@ -76,6 +76,14 @@ pub struct SyncReport {
     pub was_reset: bool,
     /// The network use.
     pub statistics: Statistics,
+}
+
+/// What the report of a sync needs from its start.
+pub(crate) struct SyncStart {
+    statistics: Statistics,
+    was_reset: bool,
+    /// One for each write that was undecided.
+    watchers: Vec<(TransactionId, Arc<Watcher>)>,
 }
 
 /// A summary of a replica.
@@ -176,18 +184,32 @@ impl Replica {
         &self,
         request_sync: impl Fn(&mut Device) -> SyncId,
     ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
-        let engine = &self.engine;
-        let start = engine.get_statistics();
-        let (was_reset, watchers) = engine.update(|shared| {
+        let start = self.begin_sync()?;
+        self.complete_sync(start, self.engine.run_sync(&mut Retry::new(&self.engine), request_sync))
+    }
+
+    /// Precedes the request of a sync that has a report. It resets the replica if that is due.
+    pub(crate) fn begin_sync(&self) -> Result<SyncStart> {
+        let statistics = self.engine.get_statistics();
+        self.engine.update(|shared| {
             shared.has_unreported_reset |= !shared.is_offline && shared.reset_if_due()?;
             let was_reset = shared.has_unreported_reset;
             let ids: Vec<_> =
                 shared.state.iterate_undecided_entries().map(OutboxEntry::get_id).collect();
             let watch = |id| (id, shared.watch_write(id));
-            Ok::<_, Error>((was_reset, ids.into_iter().map(watch).collect::<Vec<_>>()))
-        })?;
-        let SyncOutcome { snapshot, failed_pins, are_pins_traced, rows } =
-            engine.run_sync(&mut Retry::new(engine), request_sync).inspect_err(|error| {
+            Ok(SyncStart { statistics, was_reset, watchers: ids.into_iter().map(watch).collect() })
+        })
+    }
+
+    /// Returns the report of the sync that has ended with `result`. Its `refused` is empty.
+    pub(crate) fn complete_sync(
+        &self,
+        SyncStart { statistics: start, was_reset, watchers }: SyncStart,
+        result: Result<SyncOutcome>,
+    ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
+        let engine = &self.engine;
+        let SyncOutcome { snapshot, mut failed_pins, are_pins_traced, rows } =
+            result.inspect_err(|error| {
                 if error.kind == ErrorKind::VolumeRecreated {
                     engine.lock().state.schedule_reset();
                 }
@@ -196,6 +218,8 @@ impl Replica {
             #[cfg(feature = "sql")]
             self.trace_pins()?;
         }
+        // A watch reports the failure of its pin by itself.
+        failed_pins.retain(|(name, _)| engine.lock().state.get_pins().contains_key(name));
         let list_commits = |is_forced: bool| {
             Vec::from_iter(watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
                 Outcome::Committed { snapshot, rows } if rows.is_forced() == is_forced => {

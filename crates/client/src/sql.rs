@@ -17,6 +17,7 @@ mod settings;
 mod shown_rows;
 mod successors;
 mod transaction;
+mod watches;
 mod write;
 
 pub use crate::connection::UnknownCounters;
@@ -32,6 +33,7 @@ pub(crate) use scratch::ScratchSessions;
 pub(crate) use session::ConnectionPool;
 pub use settings::ConnectionSettings;
 pub use transaction::{ReadTransaction, WriteTransaction};
+pub(crate) use watches::{Dependencies, WatchRun, WatchedQuery};
 
 /// Splits `sql` into the statements of one transaction. Each one receives all of `parameters`, so
 /// several statements should number theirs: `?1`, `?2`.

@@ -3,6 +3,7 @@
 //! Field and variant order is the encoding. A released protocol version never changes.
 
 mod admin;
+mod change_filter;
 mod codec;
 mod delta_filter;
 mod reply;
@@ -11,6 +12,7 @@ mod retries;
 mod staged_script;
 
 pub use admin::*;
+pub use change_filter::*;
 pub use codec::*;
 pub use reply::*;
 pub use request::*;

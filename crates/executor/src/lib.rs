@@ -27,8 +27,8 @@ pub use connection::{Connection, MAX_SPECULATIVE_MISS_COUNT, may_change_schema};
 pub use execution::{Execution, StatementOutput, is_terminal_error};
 pub use lazypage_patched_sqlite::budget::{attempt_short_run, read_thread_cpu_time};
 pub use lazypage_patched_sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};
-pub use lazypage_patched_sqlite::get_sqlite_version;
 pub use lazypage_patched_sqlite::time_zone::{capture_time_zone, read_system_transitions};
+pub use lazypage_patched_sqlite::{CellTrace, get_sqlite_version};
 pub use lazypage_vfs::{
     ContentVersion, DirtyPages, MathLibrary, MemorySource, Omission, PageSource, PageStamp,
     PartialState, REBUILD_MATH_INDEXES_SQL, SchemaKey, SourceSnapshot, find_index_library,

@@ -106,6 +106,7 @@ impl Node {
             memory: MemoryBudget::new(decoded_bytes),
             workers: WorkerPool::new(worker_count),
             penalties: Default::default(),
+            watched_volumes: Default::default(),
             math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
             sequencers: Sequencers::new(inline_pool.clone()),
             inline_pool,

@@ -27,6 +27,7 @@ mod serving;
 mod telemetry;
 mod test_hooks;
 mod topology;
+mod watchers;
 
 pub use assembly::{Forwarder, NodeParts};
 pub use clock::Clock;

@@ -14,6 +14,7 @@ use crate::{
     sandbox::{InlinePool, Penalties, WorkerPool},
     sequencer::Sequencers,
     topology::Topology,
+    watchers::WatchedVolumes,
 };
 
 /// A running node.
@@ -30,6 +31,7 @@ pub struct Node {
     pub(crate) workers: Arc<WorkerPool>,
     pub(crate) penalties: Penalties,
     pub(crate) sequencers: Sequencers,
+    pub(crate) watched_volumes: WatchedVolumes,
     pub(crate) layer_store: LayerStore,
     /// The volumes in which this node has looked for math indexes of an earlier release.
     pub(crate) math_checked_volume_ids: quick_cache::sync::Cache<VolumeId, ()>,

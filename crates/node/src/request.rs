@@ -18,7 +18,7 @@ use lazypage_transport::{
     token::{ALL_VOLUMES, Claims},
 };
 
-use crate::{memory::Reservation, node::Node};
+use crate::{memory::Reservation, node::Node, watchers::count_filter_bytes};
 
 /// The memory of a running request apart from its message: its task, frames and stream.
 const BASE_REQUEST_BYTES: usize = 16 << 10;
@@ -78,6 +78,9 @@ fn reserve_memory(node: &Node, request: &Request) -> Result<Reservation> {
     // A script is copied for its recording, its worker and its log entry.
     let copy_count = match operation {
         Operation::Subscribe => return Ok(memory),
+        Operation::WaitForChange(filter) => {
+            return memory.add_bytes(count_filter_bytes(filter)).map(|()| memory);
+        }
         Operation::Stage(_) | Operation::StageValue(_) => 2,
         _ => MAX_LIST_EXPANSION,
     };
@@ -117,7 +120,7 @@ pub fn get_operation_name(request: &Request) -> &'static str {
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => "stage",
         Operation::FindOutcome(..) => "find_outcome",
-        Operation::Subscribe => "subscribe",
+        Operation::Subscribe | Operation::WaitForChange(_) => "subscribe",
         Operation::Admin(_) => "admin",
     }
 }
@@ -144,6 +147,7 @@ fn get_required_access(operation: &Operation) -> Access {
         | Operation::Changes { .. }
         | Operation::FindOutcome(..)
         | Operation::Subscribe
+        | Operation::WaitForChange(_)
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
         Operation::Admin(FindSnapshot { .. }) => Access::Write,
         Operation::Admin(_) => Access::Admin,
@@ -154,6 +158,7 @@ fn check_operation(operation: &Operation) -> Result<()> {
     match operation {
         Operation::Exchange(exchange) => check_exchange(exchange),
         Operation::Fetch { prefetch, .. } => check_prefetch(prefetch),
+        Operation::WaitForChange(filter) => filter.check_size(),
         Operation::ListStagedValues(digests) => {
             check_limit("the number of listed values", digests.len(), MAX_LISTED_VALUE_COUNT)
         }

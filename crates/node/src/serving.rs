@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
-    wire::{Frame, Operation, Request},
+    wire::{Frame, Request},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
@@ -28,8 +28,7 @@ pub async fn serve_request(
     sink: &FrameSink,
 ) {
     let AuthorizedRequest { request, token, claims, memory, .. } = request;
-    let is_endless = matches!(request, Request::Volume { operation: Operation::Subscribe, .. });
-    let expiry = if is_endless { Expiry::Enforced } else { Expiry::Ignored };
+    let expiry = if request.is_subscription() { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let context = Context { node, shard, claims: &claims, sink, memory: &memory };
     let work = async {

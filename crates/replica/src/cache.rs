@@ -194,6 +194,11 @@ impl PageCache {
         self.state.index.find_visible(index, lsn).is_some()
     }
 
+    /// Returns the version of the page at `lsn`, if it is resident.
+    pub fn find_version(&mut self, index: PageIndex, lsn: Lsn) -> Option<Lsn> {
+        self.state.index.find_visible(index, lsn).map(|((_, version), _)| version)
+    }
+
     /// Reads the page as of `lsn` into `page`. Returns `false` on a miss.
     pub fn read_page(&mut self, index: PageIndex, lsn: Lsn, page: &mut [u8]) -> bool {
         let Some((key, entry)) = self.state.index.find_visible(index, lsn) else { return false };

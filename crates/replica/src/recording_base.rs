@@ -77,7 +77,7 @@ impl ReplicaState {
             // A pinned query must keep showing such a write if the link fails before its commit.
             let is_shown = entry.has_lost_recording
                 || script.statements.iter().any(|statement| statement.expect.is_some());
-            let is_pinned = entry.needs_recording() && is_shown && !self.ledger.pins.is_empty();
+            let is_pinned = entry.needs_recording() && is_shown && self.has_pins();
             let is_plain = entry.pages.is_none()
                 && entry.get_staged_extent().is_none()
                 && !entry.needs_shown_rows()

@@ -45,6 +45,8 @@ pub struct ReplicaState {
     pub(crate) instance_id: u64,
     pub(crate) script_file: ScriptFile,
     pub read_predictor: ReadPredictor,
+    /// The pins of live queries, which are not stored. They have no name in common with the others.
+    watch_pins: BTreeMap<String, Script>,
     holds: Vec<Weak<Lsn>>,
     spill_file: Arc<SpillFile>,
     /// No entry, on disk or in memory, refers to the spill file past this length.
@@ -68,6 +70,7 @@ impl ReplicaState {
             instance_id: store.get_instance_id(),
             script_file: ScriptFile::new(store.open_file("outbox")?)?,
             read_predictor: ReadPredictor::default(),
+            watch_pins: BTreeMap::new(),
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
             queued_spill_length: 0,
@@ -208,6 +211,27 @@ impl ReplicaState {
     /// Returns the pinned scripts by name.
     pub fn get_pins(&self) -> &BTreeMap<String, Script> {
         &self.ledger.pins
+    }
+
+    /// Returns the pinned scripts by name, with those of live queries.
+    pub fn iterate_all_pins(&self) -> impl Iterator<Item = (&String, &Script)> + Clone {
+        self.ledger.pins.iter().chain(&self.watch_pins)
+    }
+
+    /// Returns whether a script is pinned, also by a live query.
+    pub(crate) fn has_pins(&self) -> bool {
+        self.iterate_all_pins().next().is_some()
+    }
+
+    /// Pins `script` for the live query `watch_id` until the replica closes, or removes that pin.
+    /// A script above the size limit of pins is not pinned.
+    pub fn set_watch_pin(&mut self, watch_id: u64, script: Option<Script>) {
+        // `check_name` refuses a control character.
+        let name = format!("\0{watch_id}");
+        match script.filter(|script| lazypage_core::count_message_bytes(script) <= MAX_PIN_BYTES) {
+            Some(script) => self.watch_pins.insert(name, script),
+            None => self.watch_pins.remove(&name),
+        };
     }
 
     /// Durably pins `script` as `name`, or removes that pin.

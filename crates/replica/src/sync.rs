@@ -87,7 +87,8 @@ impl ReplicaState {
     /// Returns whether the device runs the pinned queries itself before it moves.
     pub(crate) fn has_large_pins(&mut self) -> bool {
         self.cache.get_working_set().get_pinned_pages().len() > MAX_SENT_PIN_PAGE_COUNT
-            || count_message_bytes(&self.ledger.pins) > MAX_SENT_PIN_BYTES
+            || self.iterate_all_pins().map(|pin| count_message_bytes(&pin)).sum::<usize>()
+                > MAX_SENT_PIN_BYTES
     }
 
     /// Builds a sync that also prefetches for `scripts`. `lease_id` is a new random number.
@@ -103,7 +104,7 @@ impl ReplicaState {
         // Pages of earlier attempts that were cut off.
         *declared |= &*self.cache.list_pages_after(self.get_lsn(), (MAX_HELD_PAGES / 2) as usize);
         let has_large_pins = self.has_large_pins();
-        if !has_large_pins && !self.ledger.pins.is_empty() {
+        if !has_large_pins && self.has_pins() {
             // The reply omits declared pages, and the replica moves without running its pins.
             self.cache.remove_unreadable_versions(&declared);
         }
@@ -115,7 +116,7 @@ impl ReplicaState {
             .iter()
             .any(|index| !declared.contains(index));
 
-        let pins = self.ledger.pins.iter().filter(|_| !has_large_pins);
+        let pins = self.iterate_all_pins().filter(|_| !has_large_pins);
         let mut named_scripts: Vec<_> =
             pins.map(|(name, pin)| (Some(name.clone()), pin.clone())).collect();
         let pinned_script_count = named_scripts.len() as u16;
@@ -267,14 +268,13 @@ impl ReplicaState {
     pub fn needs_pin_trace(&self, attempt: &SyncAttempt) -> bool {
         let SyncAttempt { scripts, transfer, .. } = attempt;
         let is_requested = |pin: &Script| scripts.iter().any(|it| it.0.is_some() && it.1 == *pin);
-        let pins = &self.ledger.pins;
         let is_current = transfer.snapshot.is_some_and(|it| Some(it.id.lsn) >= self.get_lsn());
         let is_incomplete =
             transfer.is_truncated || transfer.has_dropped_page || attempt.has_unfinished_pin;
         is_current
             && !attempt.are_pins_traced
-            && !pins.is_empty()
-            && (is_incomplete || !pins.values().all(is_requested))
+            && self.has_pins()
+            && (is_incomplete || !self.iterate_all_pins().all(|(_, pin)| is_requested(pin)))
     }
 
     /// Returns the snapshot of `attempt`, and the pinned pages that are not resident there.
@@ -309,7 +309,7 @@ impl ReplicaState {
         attempt.accepts_rows
             && attempt.get_snapshot().is_some()
             && self.get_snapshot().is_none()
-            && self.ledger.pins.is_empty()
+            && !self.has_pins()
             && self.can_finish_sync(attempt)
     }
 

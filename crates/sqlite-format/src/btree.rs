@@ -22,6 +22,8 @@ pub struct Cell {
     pub local_payload: Range<usize>,
     /// The first page of the remaining payload, and its size in bytes.
     pub overflow: Option<(u32, u64)>,
+    /// The key of a cell in a table.
+    pub(crate) rowid: Option<u64>,
     offsets: Range<usize>,
 }
 
@@ -67,6 +69,11 @@ impl<'a> BtreePage<'a> {
         self.find_cell_pointers().step_by(2).map(|offset| self.parse_cell(self.read_u16(offset)?))
     }
 
+    /// Returns the bytes of `cell`, which is one of this page.
+    pub(crate) fn get_cell_bytes(&self, cell: &Cell) -> &'a [u8] {
+        &self.bytes[cell.offsets.clone()]
+    }
+
     fn parse_cell(&self, start: usize) -> Option<Cell> {
         let (mut rest, mut child_number, mut payload_size) = (self.bytes.get(start..)?, None, 0);
         if self.is_interior() {
@@ -75,8 +82,9 @@ impl<'a> BtreePage<'a> {
         if self.kind != INTERIOR_TABLE_PAGE {
             (payload_size, rest) = split_varint(rest)?;
         }
+        let mut rowid = None;
         if self.is_table() {
-            (_, rest) = split_varint(rest)?;
+            (rowid, rest) = split_varint(rest).map(|(key, rest)| (Some(key), rest))?;
         }
         let local_size = self.compute_local_size(payload_size);
         let payload_start = self.bytes.len() - rest.len();
@@ -88,7 +96,7 @@ impl<'a> BtreePage<'a> {
         }
         // Each cell has room to become a freeblock.
         let offsets = start..end.max(start + FREEBLOCK_HEADER_BYTES);
-        let cell = Cell { child_number, local_payload, overflow, offsets };
+        let cell = Cell { child_number, local_payload, overflow, rowid, offsets };
         (cell.offsets.end <= self.bytes.len()).then_some(cell)
     }
 

@@ -5,6 +5,7 @@
 pub mod btree;
 pub mod cells;
 pub mod diff;
+pub mod fingerprints;
 pub mod header;
 mod quoting;
 pub mod record;

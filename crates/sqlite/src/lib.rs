@@ -15,6 +15,7 @@ mod hooks;
 mod math;
 mod observer;
 mod partial;
+mod read_trace;
 pub mod shared_schema;
 pub mod stack;
 mod statement;
@@ -30,5 +31,6 @@ pub use observer::{
     InsertSource, OverriddenConflict, PendingChange, ReadFailure, Resolution, RowObserver,
     VirtualUpdate,
 };
+pub use read_trace::CellTrace;
 pub use statement::CompiledStatement;
 pub use value::ValueRef;

@@ -50,6 +50,7 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
         Operation::Admin(_)
         | Operation::ListStagedChunks { .. }
         | Operation::Subscribe
+        | Operation::WaitForChange(_)
         | Operation::StageSpliced { .. }
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => {}

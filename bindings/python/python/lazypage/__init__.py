@@ -16,6 +16,7 @@ from ._native import (
     SyncReport,
     Transaction,
     UploadProgress,
+    Watch,
     WriteConflict,
     WriteResult,
 )
@@ -111,6 +112,7 @@ __all__ = [
     "UnavailableError",
     "UploadProgress",
     "Warning",
+    "Watch",
     "WriteConflict",
     "WriteResult",
     "apilevel",

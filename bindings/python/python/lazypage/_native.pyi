@@ -21,6 +21,7 @@ __all__ = [
     "SyncReport",
     "Transaction",
     "UploadProgress",
+    "Watch",
     "WriteConflict",
     "WriteResult",
     "get_sqlite_version",
@@ -182,6 +183,10 @@ class Replica:
     def force_write(self, transaction_id: str) -> str:
         """Like `retry_write` without the expectations, so it overwrites what has changed."""
     def discard_write(self, transaction_id: str) -> None: ...
+    def watch(
+        self, sql: _Sql, parameters: _Parameters = None, *, confirmed_only: bool = False
+    ) -> Watch:
+        """Starts a live query, without using the network. It is pinned until it is closed."""
     def subscribe(self) -> Subscription:
         """Follows the volume. The directory stays locked until the subscription is deleted."""
     def set_offline(self, is_offline: bool) -> None:
@@ -207,6 +212,21 @@ class Transaction:
         """Returns the column names, the rows and the number of changed rows."""
     def commit(self) -> WriteResult: ...
     def rollback(self) -> None: ...
+
+@final
+class Watch:
+    """Yields the first result, and then each one that differs, until it is closed."""
+
+    def wait_for_rows(self, timeout: float | None = None) -> QueryResult | None:
+        """Returns the next result, or None after `timeout` seconds or once the watch is closed.
+
+        While it waits, it uploads the outbox and syncs. An exception does not end the watch.
+        """
+    def close(self) -> None: ...
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> QueryResult: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
 
 @final
 class Subscription:

@@ -19,5 +19,6 @@ mod settings;
 mod supplied_ids;
 mod support;
 mod uploads;
+mod watches;
 mod write_window;
 mod writes;

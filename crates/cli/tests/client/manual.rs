@@ -86,6 +86,17 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
     let migration = WriteOptions { reserve: true, ..WriteOptions::default() };
     replica.execute("CREATE INDEX note_by_job ON note (job_id)", &[], &migration)?;
 
+    let watch = replica.watch("SELECT id, status FROM job WHERE owner = ?", params![8])?;
+    while let Some(screen) = watch.wait_for_rows(Duration::from_millis(200))? {
+        println!("{:?} at snapshot {}", screen.rows.rows, screen.view.snapshot.id.lsn);
+    }
+
+    let stream = replica.open_event_stream();
+    stream.set_sync_policy(SyncPolicy::Outbox);
+    stream.add_watch(&replica, &parse_script(my_jobs, params![9]), ReadOptions::default())?;
+    let driver = stream.start_driver(|event| println!("{event:?}"))?;
+    drop(driver);
+
     let mut subscription = replica.subscribe();
     while let Some(report) = subscription.wait_for_snapshot(Duration::from_millis(200))? {
         println!("now at snapshot {}", report.snapshot.id.lsn);

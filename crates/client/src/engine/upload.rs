@@ -33,6 +33,17 @@ impl Engine {
         &self,
         retry: &mut Retry,
         sync_id: Option<SyncId>,
+        check: impl FnMut(&mut Shared) -> Option<T>,
+    ) -> Result<T> {
+        self.upload_with_wake_time(retry, sync_id, Duration::MAX, check)
+    }
+
+    /// Like [`Self::upload_until`], for a `check` that returns a value at `wake_time` at the latest.
+    pub fn upload_with_wake_time<T>(
+        &self,
+        retry: &mut Retry,
+        sync_id: Option<SyncId>,
+        wake_time: Duration,
         mut check: impl FnMut(&mut Shared) -> Option<T>,
     ) -> Result<T> {
         let get_failure_count = |shared: &Shared| shared.get_failure().map(|failure| failure.0);
@@ -43,7 +54,7 @@ impl Engine {
         let mut resume_time = None::<Duration>;
         loop {
             let deadline =
-                resume_time.map_or(retry.get_deadline(), |it| it.min(retry.get_deadline()));
+                resume_time.unwrap_or(wake_time).min(wake_time).min(retry.get_deadline());
             let event = self.wait_until(deadline, |shared, _| {
                 if let Some(value) = check(shared) {
                     return Some(Event::Done(value));
@@ -75,7 +86,7 @@ impl Engine {
                 Some(Event::Offline) => return Err(describe_offline()),
                 Some(Event::Task(task)) => self.run_task(task),
                 Some(Event::Backoff(time)) => resume_time = time,
-                None if deadline < retry.get_deadline() => {}
+                None if self.get_time() < retry.get_deadline() => {}
                 None => {
                     let error = retry.describe_timeout();
                     if retry.get_timeout() >= self.client.timeout {

@@ -22,6 +22,11 @@ impl Shared {
         let outcomes = self.device.state.take_outcomes();
         let has_outcomes = !outcomes.is_empty();
         for (id, outcome) in outcomes {
+            #[cfg(feature = "sql")]
+            self.live.publish_event(|| crate::Event::WriteDecided {
+                transaction_id: id,
+                outcome: outcome.clone(),
+            });
             if let Some(watcher) = self.watchers.remove(&id).and_then(|watcher| watcher.upgrade()) {
                 let _ = watcher.set(outcome);
             }

@@ -76,7 +76,9 @@ impl Engine {
         snapshot: SnapshotInfo,
     ) -> Result<Vec<(String, Error)>> {
         let mut shared = self.lock();
-        let pins = shared.state.get_pins().clone();
+        let pins = Vec::from_iter(
+            shared.state.iterate_all_pins().map(|(name, pin)| (name.clone(), pin.clone())),
+        );
         if pins.is_empty() {
             shared.state.get_cache().get_working_set().set_pinned_pages(Default::default());
             shared.state.get_cache().get_working_set().clear_pin_candidates();

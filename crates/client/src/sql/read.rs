@@ -7,7 +7,7 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Statement, Value, tokens::tokenize},
     wire::{QueryRows, SnapshotInfo},
 };
-use lazypage_executor::RunOptions;
+use lazypage_executor::{Execution, RunOptions};
 use lazypage_replica::{Device, MAX_LEARNED_PAGE_COUNT, SyncId, create_prefetch_script};
 
 use super::{
@@ -59,6 +59,21 @@ fn is_portable_query(statement: &Statement) -> bool {
     let mut tokens = tokenize(&statement.sql);
     tokens.next().is_some_and(|it| ["SELECT", "WITH"].iter().any(|verb| it.is_keyword(verb)))
         && !tokens.any(|it| has_prefix(it.text, "pragma_") || has_prefix(it.text, "sqlite_"))
+}
+
+impl Session {
+    /// Returns the result of the read `execution`. `start` is the network use before it.
+    pub(super) fn convert_execution(
+        &mut self,
+        execution: Execution,
+        start: Statistics,
+    ) -> QueryResult {
+        let Execution { rows, earlier_rows, read_token, .. } = execution;
+        let mut read_token = read_token.unwrap_or_default();
+        self.complete_token(&mut read_token);
+        let statistics = self.get_reader().engine.get_statistics().subtract_earlier(start);
+        QueryResult { rows, earlier_rows, read_token, view: self.get_view_info(), statistics }
+    }
 }
 
 impl Replica {
@@ -186,16 +201,9 @@ impl Replica {
             (session, result) = run_on_view(view, false)?;
             result = result.map_err(|error| session.get_reader().explain_miss(error));
         }
-        let mut execution = result?;
-        execution.read_token.iter_mut().for_each(|token| session.complete_token(token));
+        let execution = result?;
         session.add_to_working_set(script, false);
-        Ok(QueryResult {
-            rows: execution.rows,
-            earlier_rows: execution.earlier_rows,
-            read_token: execution.read_token.unwrap_or_default(),
-            view: session.get_view_info(),
-            statistics: self.engine.get_statistics().subtract_earlier(start),
-        })
+        Ok(session.convert_execution(execution, start))
     }
 
     /// Returns the result that the server has computed, and adds `script` to the working set.

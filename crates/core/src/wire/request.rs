@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation,
+    ChangeFilter, ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation,
     codec::decode_limited_value,
 };
 use crate::{
@@ -32,6 +32,12 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns whether the reply can take any time, since it waits for commits.
+    pub fn is_subscription(&self) -> bool {
+        use Operation::{Subscribe, WaitForChange};
+        matches!(self, Self::Volume { operation: Subscribe | WaitForChange(_), .. })
+    }
+
     /// Encodes the prefetch of a sync with `only_if_refused`. It is the larger part of most writes'
     /// requests, and few writes are refused.
     pub fn defer_conditional_prefetch(&mut self) {
@@ -97,6 +103,9 @@ pub enum Operation {
         chunk: Chunk,
         spliced: SplicedPages,
     },
+    /// One `Head` now. The reply ends once a head matches the filter, and the last `Head` is that
+    /// one. Takes no lease.
+    WaitForChange(ChangeFilter),
 }
 
 /// Uploads writes, then optionally waits for a reservation, then optionally syncs.

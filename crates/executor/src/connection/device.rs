@@ -4,13 +4,13 @@ mod accesses;
 mod duplicates;
 mod pins;
 
-use lazypage_core::Result;
 use lazypage_core::script::{Script, Setting};
+use lazypage_core::{PageSet, Result};
 use lazypage_vfs::{DirtyPages, PageSource, PartialState};
 
 pub use self::accesses::may_change_schema;
 use super::Connection;
-use crate::{RunOptions, UserDefinitions, Verb, find_verb, may_write};
+use crate::{CellTrace, RunOptions, UserDefinitions, Verb, find_verb, may_write};
 
 impl<S: PageSource + 'static> Connection<S> {
     /// Registers the application's functions and collations until the connection closes.
@@ -18,6 +18,17 @@ impl<S: PageSource + 'static> Connection<S> {
         self.run_in_environment(|connection| {
             connection.session.handle.install_definitions(definitions)
         })
+    }
+
+    /// Like [`Self::start_page_trace`], and also traces the parts of those pages that are used.
+    pub fn start_read_trace(&mut self) {
+        self.start_page_trace();
+        self.session.handle.start_cell_trace();
+    }
+
+    /// Ends the trace of [`Self::start_read_trace`], and returns its pages and their parts.
+    pub fn take_read_trace(&mut self) -> (PageSet, CellTrace) {
+        (self.take_page_trace(), self.session.handle.take_cell_trace().unwrap_or_default())
     }
 
     /// Makes a statement fail if it reads a pragma whose name `is_owner_pragma` selects, also through

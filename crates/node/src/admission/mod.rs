@@ -174,7 +174,9 @@ fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
 fn classify_operation(operation: &Operation) -> RequestKind {
     match operation {
         Operation::Exchange(exchange) if exchange.writes.is_empty() => RequestKind::Read,
-        Operation::Fetch { .. } | Operation::Changes { .. } => RequestKind::Read,
+        Operation::Fetch { .. } | Operation::Changes { .. } | Operation::WaitForChange(_) => {
+            RequestKind::Read
+        }
         _ => RequestKind::Write,
     }
 }

@@ -11,10 +11,11 @@ mod recording;
 mod retries;
 mod script_write;
 mod staged_script;
+mod subscriptions;
 mod write;
 
 use lazypage_core::{
-    Lsn, Result, VolumeId, bail, error,
+    Lsn, Result, VolumeId, bail,
     wire::{Frame, Operation, VolumeRef},
 };
 use lazypage_shard::SnapshotView;
@@ -142,25 +143,10 @@ pub async fn run_operation(
             let chunks = shard.list_staged_values(volume_id, &context.claims.device, &digests)?;
             sink.send_frame(&Frame::StagedValues(chunks)).await
         }
-        Operation::Subscribe => send_heads(context, volume).await,
-        Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,
-    }
-}
-
-/// Sends the head whenever it has moved, for as long as this node leads.
-async fn send_heads(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
-    let mut heads = context.shard.watch_head(context.resolve_linearizably(volume).await?)?;
-    let mut status = context.shard.get_group().watch_status();
-    loop {
-        let head = heads.borrow_and_update().snapshot.id;
-        context.sink.send_frame(&Frame::Head(head)).await?;
-        tokio::select! {
-            moved = heads.wait_for(|latest| latest.snapshot.id != head) => {
-                moved.map_err(|_| error!(Unavailable, "volume {:?} is no longer here", volume.name))?;
-            }
-            _ = status.wait_for(|status| !status.is_serving) => {
-                bail!(Unavailable, "the leader of volume {:?} changed", volume.name);
-            }
+        Operation::Subscribe => subscriptions::send_heads(context, volume).await,
+        Operation::WaitForChange(filter) => {
+            subscriptions::wait_for_change(context, volume, filter).await
         }
+        Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lazypage_core::transport::CallOptions;
-use lazypage_core::wire::{Envelope, Operation, Request, encode_envelope};
+use lazypage_core::wire::{Envelope, encode_envelope};
 use lazypage_core::{Result, error};
 use parking_lot::Mutex;
 use rustls::RootCertStore;
@@ -40,8 +40,7 @@ impl EncodedRequest {
         envelope.request.defer_conditional_prefetch();
         let complete = encode_envelope(&envelope)?;
         let Envelope { token, request } = envelope;
-        let is_subscription =
-            matches!(request, Request::Volume { operation: Operation::Subscribe, .. });
+        let is_subscription = request.is_subscription();
         let may_be_early = !options.is_bulk && complete.len() <= MAX_FIRST_REQUEST_BYTES;
         let request = may_be_early.then_some(request).and_then(convert_to_replay_safe);
         Ok(Self {
