@@ -1,4 +1,4 @@
-// Runs in `bindings`, so that it also covers the SQLite extension's test, and in `testing`.
+// Runs in `bindings`, so that it also covers the tests of Node.js and the SQLite extension, and in `testing`.
 
 import js from "@eslint/js";
 import globals from "globals";
@@ -7,7 +7,7 @@ export default [
   { ignores: ["browser/wasm", "*/target"] },
   js.configs.recommended,
   { files: ["browser/**"], languageOptions: { globals: globals.browser } },
-  { files: ["browser/example/serve.js", "browser/number-functions.js", "*/tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["browser/example/serve.js", "browser/js/node/**", "browser/number-functions.js", "node/**", "*/tests/**"], languageOptions: { globals: globals.node } },
   // The functions that tests evaluate in a tab use its global replica.
   { files: ["browser/tests/**"], languageOptions: { globals: { replica: "readonly" } } },
   {

@@ -12,6 +12,8 @@ export class OwnerChannel {
   #calls = new Map();
   #nextCallId = 0;
   #state;
+  /** Whether an offline write may be queued. */
+  #mayQueue;
   #epoch;
   #worker;
   /** Until the worker has the tab's lock, the owner would take the tab for closed. */
@@ -26,7 +28,10 @@ export class OwnerChannel {
   #replies;
 
   /** `state` has `token` and `isOffline`. `refreshToken`, if given, sets a new token. `onChange` receives the owner's status. */
-  constructor({ name, settings, state, callTimeoutMs, refreshToken, onChange }) {
+  constructor({ name, mayQueue, settings, state, callTimeoutMs, refreshToken, onChange }) {
+    this.#mayQueue = mayQueue;
+    // Not awaited, because a browser may ask the user.
+    navigator.storage.persist?.().then((isGranted) => (this.#mayQueue ||= isGranted), () => {});
     this.name = name;
     this.settings = settings;
     this.initialState = state;
@@ -54,7 +59,7 @@ export class OwnerChannel {
     if (this.#failure) return Promise.reject(new LazypageError(this.#failure));
     const callId = this.#nextCallId++;
     return new Promise((resolve, reject) => {
-      this.#calls.set(callId, { message, resolve, reject });
+      this.#calls.set(callId, { message: { ...message, mayQueue: this.#mayQueue }, resolve, reject });
       this.#restartTimer(callId);
       this.#postCall(callId);
     });

@@ -1,4 +1,4 @@
-// Converts between JavaScript values and the JSON text of the WebAssembly module, and defines errors.
+// Converts between JavaScript values and the JSON text of the Rust client, and defines errors.
 
 /** A failure. `kind` is one of the error kinds of the Rust client, or `StorageNotPersistent`. */
 export class LazypageError extends Error {
@@ -22,7 +22,11 @@ export const formatError = (error, message) => JSON.stringify({ error, message }
 
 const HEX_DIGITS = new TextEncoder().encode("0123456789abcdef");
 
+/** Only Node.js has it. Its native conversions keep a large blob from stalling the event loop. */
+const NodeBuffer = /** @type {any} */ (globalThis).process?.versions?.node && /** @type {any} */ (globalThis).Buffer;
+
 function encodeHex(bytes) {
+  if (NodeBuffer) return NodeBuffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex");
   const digits = new Uint8Array(2 * bytes.length);
   bytes.forEach((byte, index) => {
     digits[2 * index] = HEX_DIGITS[byte >> 4];
@@ -56,6 +60,7 @@ export function encodeJson(root) {
 }
 
 function decodeHex(digits) {
+  if (NodeBuffer) return new Uint8Array(NodeBuffer.from(digits, "hex"));
   return Uint8Array.from({ length: digits.length / 2 }, (_, index) => parseInt(digits.slice(2 * index, 2 * index + 2), 16));
 }
 

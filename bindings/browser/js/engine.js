@@ -1,4 +1,4 @@
-// Loads the WebAssembly module, and runs its calls. `src/calls.rs` lists them.
+// Loads the WebAssembly module, and runs its calls. `crates/api/src/calls.rs` lists them.
 
 import initializeModule from "../wasm/lazypage.js";
 import { HAS_JSPI, initializeCoroutines, startCoroutine, wakeCoroutines } from "./coroutines.js";

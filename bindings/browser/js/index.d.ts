@@ -81,6 +81,8 @@ export interface WriteOptions extends QueueOptions {
 
 export interface WriteResult extends Rows, Statistics {
   status: "read" | "committed" | "queued";
+  /** The rows that the last INSERT, UPDATE or DELETE has changed. Null if the write is queued without a run on the device. */
+  changedRowCount: number | null;
   /** Whether this is a retry that another copy of the replica had applied by force. */
   isForced: boolean;
   lsn: number;
@@ -96,12 +98,25 @@ export interface StatementResult extends Rows {
 export interface Transaction {
   /** The `transactionId` of its write, for example in `listOutbox` after an offline commit. */
   id: string;
+  /** Set once this attempt has committed or is queued. A transaction that only reads has none. */
+  result?: WriteResult;
   query(sql: string, parameters?: Parameters): Promise<StatementResult>;
   execute(sql: string, parameters?: Parameters): Promise<StatementResult>;
 }
 
 export interface TransactionOptions extends Pick<QueueOptions, "basedOn"> {
   /** By default as for `execute`. */
+  mode?: "strict" | "checked";
+}
+
+/** A handle whose writes get `Conflict` if the result of any of its earlier reads has changed. */
+export interface Edit extends Pick<Replica, "query" | "execute" | "queue" | "transaction"> {
+  /** The tokens of its reads. `beginEdit({ basedOn })` continues the edit, also on another replica. */
+  readonly readTokens: string[];
+}
+
+export interface OrmOptions {
+  /** The mode of writes. The default is `checked`. Use `strict` for migrations of large tables. */
   mode?: "strict" | "checked";
 }
 
@@ -118,7 +133,7 @@ export type ErrorKind =
   | "StaleSnapshot" | "SnapshotExpired" | "VolumeRecreated" | "Conflict" | "Unavailable" | "Overloaded"
   | "NotResident" | "PermissionDenied" | "TokenExpired" | "OutcomeUnknown" | "SqlError" | "VolumeNotFound"
   | "TransactionIdReused" | "Blocked" | "SchemaOutdated" | "LimitExceeded" | "InvalidArgument"
-  | "UnsupportedVersion" | "Corrupt" | "Io" | "Internal" | "StorageNotPersistent";
+  | "UnsupportedVersion" | "Corrupt" | "Io" | "Internal" | "StorageNotPersistent" | "ResultUnknown";
 
 export class LazypageError extends Error {
   kind: ErrorKind;
@@ -215,28 +230,49 @@ export interface SubscribeOptions {
   onError?: (error: LazypageError) => void;
 }
 
-export interface OpenOptions {
+export interface CommonOpenOptions {
   volume: string;
-  /** `host:port` of nodes, or base URLs of proxies in front of them. */
-  endpoints: readonly string[];
-  token: string;
-  /** Tabs of one origin with the same `volume` and `name` share a replica. Use one name per user. */
-  name?: string;
   /** Called when the token has expired. The call is then repeated. */
   refreshToken?: () => string | Promise<string>;
-  /** Queues offline writes even if the browser has not granted persistent storage, and may delete them. */
-  allowEvictableOutbox?: boolean;
   offline?: boolean;
   /** The `user_version` that the application was written for. A volume can require a minimum. */
   userVersion?: number;
   /** Connection settings of this handle's calls, such as `{ foreign_keys: false }`. */
   pragmas?: Readonly<Record<string, boolean | number | string>>;
-  /** The size of the page cache in OPFS. The default is 256 MiB. */
+  /** The size of the page cache on the device. The default is 256 MiB. */
   cacheBytes?: number;
   /** The timeout of network calls. The default is 30,000. */
   timeoutMs?: number;
-  /** How long a call waits for a tab that owns the replica and does not respond. The default is four times `timeoutMs`. */
+  /**
+   * How long a call waits for a tab that owns the replica and does not respond, or in Node.js for the calls before it.
+   * The default is four times `timeoutMs`.
+   */
   callTimeoutMs?: number;
+}
+
+/** The options in a browser. */
+export interface OpenOptions extends CommonOpenOptions {
+  /** `host:port` of nodes, or base URLs of proxies in front of them. */
+  endpoints: readonly string[];
+  token: string;
+  /** Tabs of one origin with the same `volume` and `name` share a replica. Use one name per user. */
+  name?: string;
+  /** Queues offline writes even if the browser has not granted persistent storage, and may delete them. */
+  allowEvictableOutbox?: boolean;
+}
+
+/** The options in Node.js. */
+export interface NodeOpenOptions extends CommonOpenOptions {
+  /** Holds the replica's files. It is created if it is missing. One replica at a time can have it open. */
+  directory: string;
+  /** The path of a `client.toml`. The default is the variable `LAZYPAGE_CONFIG`. */
+  configFile?: string;
+  /** `host:port` of nodes. With `ca`, it replaces `configFile`. */
+  endpoints?: readonly string[];
+  /** The cluster's root certificates, as PEM text. */
+  ca?: string;
+  /** Replaces the token of `configFile`. */
+  token?: string;
 }
 
 export interface Replica extends EventTarget {
@@ -256,6 +292,8 @@ export interface Replica extends EventTarget {
    * thrown. Offline, the write is queued, and a later conflict stays in the outbox.
    */
   transaction<Result>(callback: (transaction: Transaction) => Result | Promise<Result>, options?: TransactionOptions): Promise<Result>;
+  /** Begins the edit of a form: load it and save it through the returned handle. It holds no lock, and needs no closing. */
+  beginEdit(options?: Pick<QueueOptions, "basedOn">): Edit;
   /** Keeps the pages of `sql` current and available offline. A handle's pins and unpins of one `name` run in call order. */
   pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
   unpinQuery(name: string): Promise<void>;
@@ -270,15 +308,15 @@ export interface Replica extends EventTarget {
   retryWrite(transactionId: string, options?: { force?: boolean }): Promise<string>;
   discardWrite(transactionId: string): Promise<void>;
   getStatus(): Promise<Status>;
-  /** Applies to all tabs. The replica is also offline while `navigator.onLine` is false. */
+  /** Applies to all tabs. In a browser, the replica is also offline while `navigator.onLine` is false. */
   setOffline(isOffline: boolean): Promise<void>;
   setToken(token: string): void;
-  /** Closes this tab's handle. Another tab takes over if this one owned the replica. */
+  /** Closes this handle, and fails its unanswered calls with `Unavailable`. Another tab takes over if this one owned the replica. */
   close(): Promise<void>;
   /** Fires in every tab when the status has changed. */
   addEventListener(type: "change", listener: (event: CustomEvent<Status>) => void): void;
   addEventListener(type: string, listener: EventListenerOrEventListenerObject | null): void;
 }
 
-/** Opens or creates a replica in OPFS, without using the network. Asks for persistent storage. */
-export function openReplica(options: OpenOptions): Promise<Replica>;
+/** Opens or creates a replica, without using the network. A browser keeps it in OPFS, and is asked for persistent storage. */
+export function openReplica(options: OpenOptions | NodeOpenOptions): Promise<Replica>;

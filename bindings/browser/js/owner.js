@@ -17,7 +17,7 @@ const TRAFFIC_FIELDS = ["bytes_down", "bytes_up", "round_trips"];
 
 export class Owner {
   #epoch = crypto.randomUUID();
-  #scheduler = new Scheduler();
+  #scheduler = new Scheduler((request) => startCall(request).reply);
   #writeQueue = new WriteQueue(() => this.#reportStatus());
   #callers = new Callers();
   /** Aborting one closes its transaction. By handle. */
@@ -94,7 +94,7 @@ export class Owner {
       if (!this.#isOpen) return;
       this.#callers.sendReply(tabId, { epoch, callId, ...reply });
       this.#reportStatus();
-      if (kind === "write" || kind === "commit") this.#scheduler.runCall('{"method":"finishWrites"}');
+      if (kind === "write" || kind === "commit") this.#scheduler.finishWrites();
       if (kind === "queue" || kind === "edit") this.#scheduler.uploadIfSubscribed();
     } catch (error) {
       this.#callers.sendReply(tabId, { epoch, callId, error: formatError("Internal", String(error)) });
@@ -170,7 +170,7 @@ export class Owner {
 
   #getStatus() {
     const status = JSON.parse(getEngineStatus());
-    return { ...status, data_version: [this.#epoch, status.data_version, status.refused_write_count].join("/") };
+    return { ...status, data_version: `${this.#epoch}/${status.data_version}` };
   }
 
   scheduleStatusReport() {

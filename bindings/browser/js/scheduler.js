@@ -1,17 +1,34 @@
 // Decides when each call of the owner runs, except for writes. A call that waits for the network delays no other.
 
 import { extendRequest } from "./encoding.js";
-import { startCall } from "./engine.js";
+import { Semaphore } from "./semaphore.js";
 
 /** Each holds a SQLite connection. */
 const MAX_FETCHING_READ_COUNT = 16;
 /** A subscription ends once no tab has asked for the next snapshot for this long. */
 const SUBSCRIPTION_IDLE_MS = 2000;
 
+/** Runs a task once after any number of requests, and never twice at a time. */
+class CoalescedTask {
+  #isRunning = false;
+  #isDue = false;
+
+  constructor(task) {
+    this.task = task;
+  }
+
+  async runSoon() {
+    this.#isDue = true;
+    if (this.#isRunning) return;
+    for (this.#isRunning = true; this.#isDue; await this.task()) this.#isDue = false;
+    this.#isRunning = false;
+  }
+}
+
 /** Each `run` method resolves to `{ result }` or `{ error }`, and rejects after a trap. */
 export class Scheduler {
-  #fetchingReadCount = 0;
-  #waitingReads = [];
+  #fetchingReads = new Semaphore(MAX_FETCHING_READ_COUNT);
+  #writeFinisher = new CoalescedTask(() => this.runCall('{"method":"finishWrites"}'));
   #snapshotWait;
   #subscriptionTimer;
   #isSubscribed = false;
@@ -21,26 +38,30 @@ export class Scheduler {
   #unreportedError;
   #isStopped = false;
 
+  /** `startCall(request)` resolves to the reply. */
+  constructor(startCall) {
+    this.startCall = startCall;
+  }
+
   stop() {
     this.#isStopped = true;
     clearTimeout(this.#subscriptionTimer);
   }
 
   runCall(request) {
-    return this.#isStopped ? new Promise(() => {}) : startCall(request).reply;
+    return this.#isStopped ? new Promise(() => {}) : this.startCall(request);
   }
 
-  async runRead(request) {
-    const reply = await this.runCall(extendRequest(request, { isLocalOnly: true }));
+  /** A read first runs without the network, so that it does not wait behind the reads that need that. */
+  async runRead(request, runLocalRead = (localRequest) => this.runCall(localRequest), runFetchingRead = () => this.runCall(request)) {
+    const reply = await runLocalRead(extendRequest(request, { isLocalOnly: true }));
     if (!reply.error || JSON.parse(reply.error).error !== "NotResident") return reply;
-    if (this.#fetchingReadCount < MAX_FETCHING_READ_COUNT) this.#fetchingReadCount += 1;
-    else await new Promise((resolve) => this.#waitingReads.push(resolve));
-    try {
-      return await this.runCall(request);
-    } finally {
-      if (this.#waitingReads.length > 0) this.#waitingReads.shift()();
-      else this.#fetchingReadCount -= 1;
-    }
+    return this.#fetchingReads.runTask(runFetchingRead);
+  }
+
+  /** Stores the pages that follow the acknowledgements so far. */
+  finishWrites() {
+    return this.#writeFinisher.runSoon();
   }
 
   /** All tabs share one subscription. */

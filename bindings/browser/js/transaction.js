@@ -1,4 +1,4 @@
-// `replica.transaction`, in the tab. `src/transaction.rs` is the other half, and decides about reruns.
+// `replica.transaction`, in the application. `crates/api/src/transaction.rs` is the other half, and decides about reruns.
 
 import { LazypageError } from "./encoding.js";
 
@@ -14,8 +14,9 @@ export async function runTransaction(callback, options, { sendCall, createSource
       const attempt = new Attempt(handle, transactionId, sendCall);
       const execute = async (sql, parameters = []) => attempt.runStatements(createSource(sql, parameters));
       try {
-        const value = await callback({ id: transactionId, query: execute, execute });
-        await attempt.commit();
+        const transaction = { id: transactionId, query: execute, execute, result: undefined };
+        const value = await callback(transaction);
+        transaction.result = await attempt.commit();
         return value;
       } catch (error) {
         if (!(await attempt.rollback())) throw error;
@@ -64,7 +65,7 @@ class Attempt {
     this.#checkOwnerIsIdle();
     if (this.#isReadOnly && !this.#error) return;
     try {
-      await this.sendCall({ method: "commitAttempt", handle: this.handle, transactionId: this.transactionId }, "commit");
+      return await this.sendCall({ method: "commitAttempt", handle: this.handle, transactionId: this.transactionId }, "commit");
     } catch (error) {
       error.transactionId ??= this.transactionId;
       throw (this.#error = error);

@@ -10,7 +10,7 @@
 //   change      The owner's status has changed.
 //   tokenReply  Answers a `tokenRequest`.
 // A channel of the calling tab carries replies, and the `tokenRequest` of a write whose token has expired.
-// After a reply with `isRefusalKept`, the tab sends the call again: see `src/write.rs`.
+// After a reply with `isRefusalKept`, the tab sends the call again: see `crates/api/src/write.rs`.
 
 import { closeEngine, listFileNames, openEngine } from "../wasm/lazypage.js";
 import { getTabLockName } from "./callers.js";

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lazypage_api::Caller;
 use wasm_bindgen::prelude::*;
 
 use crate::coroutine::wait_for_wakeup;
@@ -21,39 +22,37 @@ extern "C" {
     fn poll_token_refresh(call_id: i32) -> Option<bool>;
 }
 
-#[derive(Clone, Copy)]
-pub struct Caller {
+pub struct Tab {
     pub call_id: i32,
 }
 
-impl Caller {
-    /// Reports that the write is in the outbox, so that the next one may start.
-    pub fn report_stored(self) {
+impl Caller for Tab {
+    fn report_stored(&self) {
         report_stored(self.call_id);
     }
 
-    /// Reports that the tab must send the call again, to take its refusal out of the outbox.
-    pub fn report_kept_refusal(self) {
+    fn report_kept_refusal(&self) {
         report_kept_refusal(self.call_id);
     }
 
-    /// Returns whether the call has waited since it arrived, so that its tab may have ended.
-    pub fn has_waited(self) -> bool {
+    fn has_waited(&self) -> bool {
         has_caller_waited(self.call_id)
     }
 
-    /// Returns whether the tab is known to be closed or frozen, or the owner is closing.
-    pub fn has_stopped(self) -> bool {
+    fn has_stopped(&self) -> bool {
         has_caller_stopped(self.call_id)
     }
 
-    /// Waits for the tab's `refreshToken`. Returns whether it has replaced the token.
-    pub fn refresh_token(self) -> bool {
+    fn refresh_token(&self) -> bool {
         loop {
             match poll_token_refresh(self.call_id) {
                 Some(is_refreshed) => return is_refreshed,
                 None => wait_for_wakeup(Duration::MAX),
             }
         }
+    }
+
+    fn wait_for_wakeup(&self, timeout: Duration) {
+        wait_for_wakeup(timeout);
     }
 }

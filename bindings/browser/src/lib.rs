@@ -1,27 +1,20 @@
 //! The client as WebAssembly, for `js/worker.js`. Requests and results are JSON text.
 
-mod big_integers;
 mod caller;
-mod calls;
 mod coroutine;
 mod host;
-mod source;
-mod transaction;
 mod transport;
-mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazypage_client::{Client, FILE_NAMES, Replica, ReplicaOptions, json};
-use lazypage_core::{Error, Result, error};
+use lazypage_api::{Dispatcher, format_error, format_json, parse_json};
+use lazypage_client::{Client, FILE_NAMES, ReplicaOptions, Result};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use serde_json::Value as Json;
 use wasm_bindgen::prelude::*;
 
-use crate::big_integers::{unwrap_big_integers, wrap_big_integers};
-use crate::caller::Caller;
+use crate::caller::Tab;
 use crate::host::{BrowserPlatform, OpfsStore};
 use crate::transport::FetchTransport;
 
@@ -43,23 +36,6 @@ struct Settings {
     cache_bytes: Option<u64>,
 }
 
-fn parse_json<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
-    let parsed = serde_json::from_str(text).and_then(|mut json| {
-        unwrap_big_integers(&mut json);
-        serde_json::from_value(json)
-    });
-    parsed.map_err(|cause| error!(InvalidArgument, "{cause}"))
-}
-
-fn format_json(mut json: Json) -> String {
-    wrap_big_integers(&mut json);
-    json.to_string()
-}
-
-fn format_error(error: Error) -> String {
-    format_json(json::convert_error(&error))
-}
-
 /// Returns the files that must be open before [`open_engine`].
 #[wasm_bindgen(js_name = listFileNames)]
 pub fn list_file_names() -> Vec<String> {
@@ -77,9 +53,6 @@ pub fn open_engine(settings: &str) -> Result<(), String> {
 /// Closes the replica. No call may be running.
 #[wasm_bindgen(js_name = closeEngine)]
 pub fn close_engine() {
-    calls::end_subscription();
-    transaction::close_all_transactions();
-    write::release_all_refusals();
     ENGINE.lock().take();
 }
 
@@ -90,9 +63,7 @@ pub fn set_engine_token(token: &str) {
 
 #[wasm_bindgen(js_name = getEngineStatus)]
 pub fn get_engine_status() -> String {
-    let replica = get_engine().replica;
-    let mut status = json::describe_status(&replica);
-    status["data_version"] = replica.get_data_version().to_string().into();
+    let mut status = get_engine().dispatcher.describe_status();
     status["connection_error"] = transport::get_connection_error().map(|it| it.message).into();
     format_json(status)
 }
@@ -100,22 +71,21 @@ pub fn get_engine_status() -> String {
 /// Returns whether the outbox has the write `transaction_id`.
 #[wasm_bindgen(js_name = hasEngineWrite)]
 pub fn has_engine_write(transaction_id: &str) -> bool {
-    transaction_id.parse().is_ok_and(|id| get_engine().replica.has_write(id))
+    transaction_id.parse().is_ok_and(|id| get_engine().dispatcher.get_replica().has_write(id))
 }
 
-/// Runs one [`calls::Request`]. Only this export may wait, and it must be started as a coroutine.
+/// Runs one call. Only this export may wait, and it must be started as a coroutine.
 #[unsafe(export_name = "runCall")]
 extern "C" fn run_call(id: i32) {
-    let replica = get_engine().replica;
-    let request = parse_json(&get_request(id));
-    let result = request.and_then(|it| calls::run_request(&replica, it, Caller { call_id: id }));
-    report_outcome(id, result.is_err(), &result.map_or_else(format_error, format_json));
+    let result = get_engine().dispatcher.run_call(&get_request(id), &Tab { call_id: id });
+    let (Ok(text) | Err(text)) = &result;
+    report_outcome(id, result.is_err(), text);
 }
 
 #[derive(Clone)]
 struct Engine {
     client: Client,
-    replica: Replica,
+    dispatcher: Arc<Dispatcher>,
 }
 
 static ENGINE: Mutex<Option<Engine>> = Mutex::new(None);
@@ -132,6 +102,6 @@ impl Engine {
         let mut options = ReplicaOptions::default();
         options.cache_bytes = settings.cache_bytes.unwrap_or(options.cache_bytes);
         let replica = client.open_replica_in(&settings.volume, Arc::new(OpfsStore), options)?;
-        Ok(Self { client, replica })
+        Ok(Self { client, dispatcher: Arc::new(Dispatcher::new(replica)) })
     }
 }

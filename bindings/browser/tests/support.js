@@ -5,6 +5,7 @@ import os from "node:os";
 import path from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { build, transform } from "esbuild";
 import { chromium } from "playwright-core";
 import { readClusterConfig, runLazypage, startServer } from "../example/serve.js";
 
@@ -42,6 +43,14 @@ export async function waitUntil(isDone) {
 export function createVolume(volume, sql) {
   runLazypage("volume", "create", volume);
   runSql(volume, sql);
+}
+
+export const removeTypes = async (source) => (await transform(source, { loader: "ts" })).code;
+
+/** Resolves to a script that puts the exports of the module `url`, with its imports, in the global `bundle`. */
+export async function bundleModule(url) {
+  const { outputFiles } = await build({ entryPoints: [fileURLToPath(url)], bundle: true, write: false, globalName: "bundle" });
+  return outputFiles[0].text;
 }
 
 /** A browser profile, and a server for the package in LAZYPAGE_PACKAGE_DIRECTORY or the checkout. */

@@ -7,6 +7,7 @@
 //! Invariant: no thread blocks on the network, or runs SQL, while it holds the lock.
 
 mod calls;
+mod exclusive;
 mod reservation;
 mod retry;
 mod signal;
@@ -32,7 +33,7 @@ use lazypage_core::{
 };
 pub(crate) use lazypage_replica::Ticket;
 use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub(crate) use self::{retry::Retry, watcher::Watcher, writer::WriterGuard};
 use self::{signal::Signal, writer::WriterLock};
@@ -48,6 +49,8 @@ pub(crate) struct Engine {
     pub follower: Mutex<crate::live::Follower>,
     shared: Mutex<Shared>,
     signal: Arc<Signal>,
+    /// Notified when a thread's exclusive use of `shared` ends.
+    exclusive_use_end: Condvar,
     weak_self: Weak<Engine>,
     /// Declared last, so that its lock outlives the files.
     pub store: Arc<dyn DeviceStore>,
@@ -70,6 +73,7 @@ pub(crate) struct Shared {
     ticket_number: Option<u64>,
     /// The last strict retry could not have committed without a reservation.
     is_contended: bool,
+    exclusive_use: exclusive::ExclusiveUse,
 }
 
 impl Deref for Shared {
@@ -116,6 +120,7 @@ impl Engine {
             writer_lock: WriterLock::default(),
             ticket_number: None,
             is_contended: false,
+            exclusive_use: Default::default(),
         };
         Ok(Arc::new_cyclic(|weak_self| Self {
             signal: Arc::new(Signal::new(client.platform.clone())),
@@ -126,6 +131,7 @@ impl Engine {
             #[cfg(feature = "sql")]
             follower: Default::default(),
             shared: Mutex::new(shared),
+            exclusive_use_end: Condvar::new(),
             weak_self: weak_self.clone(),
             store,
         }))
@@ -133,7 +139,9 @@ impl Engine {
 
     /// Locks the state for a change that no other thread waits for.
     pub fn lock(&self) -> MutexGuard<'_, Shared> {
-        self.shared.lock()
+        let mut shared = self.shared.lock();
+        self.wait_for_exclusive_use(&mut shared);
+        shared
     }
 
     /// Locks the state, after applying the frames that have arrived.

@@ -127,6 +127,8 @@ pub(crate) struct PageReader {
     pub early_rows: Option<Box<QueryRows>>,
     /// The pages that have been read, each as often as it was.
     pub read_count: u32,
+    /// A read beyond this value of `read_count` fails with `LimitExceeded`.
+    pub max_read_count: u32,
     pub planner: FetchPlanner<FrameStream>,
     /// The last frame, by index. It serves a miss even if the cache is full or tiny.
     last_pages: Vec<Page>,
@@ -146,6 +148,7 @@ impl PageReader {
             predicts_reads: false,
             early_rows: None,
             read_count: 0,
+            max_read_count: u32::MAX,
             last_pages: Vec::new(),
         }
     }
@@ -189,6 +192,9 @@ impl PageReader {
         describe_query: impl FnOnce() -> Option<RunningQuery>,
     ) -> Result<()> {
         self.read_count = self.read_count.saturating_add(1);
+        if self.read_count > self.max_read_count {
+            bail!(LimitExceeded, "the transaction reads more than {} pages", self.max_read_count);
+        }
         if !self.view.read_page(index, page).map_err(|error| self.explain_miss(error))? {
             self.read_snapshot_page(index, page, describe_query)?;
         }

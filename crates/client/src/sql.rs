@@ -1,6 +1,7 @@
 //! SQL on a replica: reads, writes in the three modes, interactive transactions and pins.
 
 mod attempt;
+mod bounded_read;
 mod catalog;
 mod duplicates;
 mod numbers;

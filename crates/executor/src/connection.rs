@@ -187,9 +187,8 @@ impl<S: PageSource + 'static> Connection<S> {
                 results.extend(is_returned.then_some(output.rows));
             }
             let mut execution = connection.finish_transaction(transaction)?;
-            let Rows { last_insert_rowid, sequential_rowids, effects, .. } = execution.rows;
-            let last_rows = results.pop().unwrap_or_default();
-            execution.rows = Rows { last_insert_rowid, sequential_rowids, effects, ..last_rows };
+            let Rows { columns, rows, declared_types, .. } = results.pop().unwrap_or_default();
+            execution.rows = Rows { columns, rows, declared_types, ..execution.rows };
             Ok(Execution { earlier_rows: results, ..execution })
         };
         self.run_in_environment(|connection| {
@@ -469,6 +468,9 @@ impl<S: PageSource + 'static> Connection<S> {
             .callbacks
             .remaining_instruction_count
             .set(options.max_instruction_count);
+        if let Some(byte_count) = options.max_memory_bytes.filter(|_| sandbox.is_none()) {
+            allocator::replace_allowance(byte_count.into());
+        }
         if options.is_bounded && sandbox.is_none() {
             let mut limits = Sandbox::default().extend_for_parameters(count_parameter_bytes());
             limits.max_dirty_bytes *= 4;

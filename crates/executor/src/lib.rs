@@ -25,6 +25,7 @@ mod verify;
 
 pub use connection::{Connection, MAX_SPECULATIVE_MISS_COUNT, may_change_schema};
 pub use execution::{Execution, StatementOutput, is_terminal_error};
+pub use lazypage_patched_sqlite::allocator::count_refusals;
 pub use lazypage_patched_sqlite::budget::{attempt_short_run, read_thread_cpu_time};
 pub use lazypage_patched_sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};
 pub use lazypage_patched_sqlite::time_zone::{capture_time_zone, read_system_transitions};

@@ -140,6 +140,9 @@ pub struct RunOptions {
     /// Without a sandbox: fails with `LimitExceeded` above this size of the returned rows.
     #[serde(skip)]
     pub max_output_bytes: Option<usize>,
+    /// Without a sandbox: refuses SQLite's allocations once its heap has grown by this much.
+    #[serde(skip)]
+    pub max_memory_bytes: Option<u32>,
     /// Inverts each bit of the random numbers, for a run that shows which values depend on them.
     #[serde(skip)]
     pub inverts_random_numbers: bool,

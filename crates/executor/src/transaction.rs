@@ -178,6 +178,7 @@ impl Transaction {
                 last_insert_rowid: settings.counters.last_insert_rowid,
                 sequential_rowids: tracker.rowids.sequential_ranges,
                 effects: tracked.effects.filter(|_| self.is_write),
+                changed_row_count: self.is_write.then_some(settings.counters.changes as u64),
                 ..Rows::default()
             },
             earlier_rows: Vec::new(),

@@ -154,6 +154,10 @@ pub fn convert_write_result(result: &WriteResult) -> Json {
         statistics,
     } = result;
     let mut json = convert_rows(rows);
+    json["changed_row_count"] = match status {
+        WriteStatus::Read => 0.into(),
+        _ => rows.changed_row_count.into(),
+    };
     json["status"] = format_write_status(*status).into();
     json["lsn"] = (*lsn).into();
     json["transaction_id"] = transaction_id.map(|id| id.to_string()).into();

@@ -149,11 +149,15 @@ impl Replica {
         start: Statistics,
     ) -> Result<QueryResult> {
         let result = self.compute_result(script, options, early_result, start)?;
+        self.record_read_for_prediction(script, &result);
+        Ok(result)
+    }
+
+    pub(super) fn record_read_for_prediction(&self, script: &Script, result: &QueryResult) {
         if self.engine.client.predicts_reads {
             let results = result.earlier_rows.iter().chain([&result.rows]);
             self.engine.lock().state.read_predictor.record_read(script, results);
         }
-        Ok(result)
     }
 
     /// Runs `script`, unless `early_result` is its result on the view.

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - An attempt follows only one that is known not to be applied. A queued write never runs again.
-//! - A conflict of the read token `based_on` is final, since only the user can repeat those reads.
+//! - A conflict of the read token `based_on` on a current snapshot is final, since only the user can
+//!   repeat those reads.
 //! - `Blocked` is final: `body` may have captured a rowid of the write that has failed.
 //! - The attempts have the ids that `retry_write` would choose. So if a copy of the replica retries a
 //!   refused attempt, only one of the two commits.
@@ -156,7 +157,12 @@ impl TransactionRunner {
                 Err(error) => error,
             };
             self.record_failure(&error);
-            if !self.finish_attempt() {
+            // The read token may come from a replica with a newer snapshot, so only a sync decides.
+            let conflict_kind = error.conflict.as_ref().map(|conflict| conflict.kind);
+            let may_be_behind = conflict_kind == Some(ConflictKind::ReadTokenChanged)
+                && self.attempt_count == 1
+                && !self.is_queuing;
+            if !self.finish_attempt() && !may_be_behind {
                 return Err(error);
             }
         }

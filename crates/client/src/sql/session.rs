@@ -168,6 +168,11 @@ impl Session {
         self.get_connection().install_definitions(definitions)
     }
 
+    /// Closes the connection when the session ends.
+    pub fn forbid_reuse(&mut self) {
+        self.is_reusable = false;
+    }
+
     /// Makes a statement fail if it would read a pragma with another value than that of `settings`.
     pub fn hide_pragmas(&mut self, settings: &ConnectionSettings) {
         self.get_connection().hide_pragmas(settings.select_changed_pragmas());

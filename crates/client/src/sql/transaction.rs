@@ -381,7 +381,8 @@ impl WriteTransaction {
         self.submit_claimed().map(PendingWrite::release_claim)
     }
 
-    fn submit_claimed(self) -> Result<PendingWrite> {
+    /// Commits as [`Replica::submit_claimed_script`] does.
+    pub fn submit_claimed(self) -> Result<PendingWrite> {
         self.writer.forbid_preemption()?;
         let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;

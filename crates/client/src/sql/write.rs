@@ -37,18 +37,39 @@ impl Replica {
         self.commit_script(script, options)
     }
 
+    /// Like [`Self::execute_script`]. Calls `on_stored` if the write has its final position in the
+    /// outbox before it is acknowledged, so that the caller's next write can start.
+    pub fn execute_script_and_notify(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        on_stored: &dyn Fn(),
+    ) -> Result<WriteResult> {
+        check_transaction_control(script)?;
+        self.commit_script_and_notify(script, options, on_stored)
+    }
+
     /// Like [`Self::execute_script`], and also commits the savepoints that `script` leaves open.
     pub(crate) fn commit_script(
         &self,
         script: &Script,
         options: &WriteOptions,
     ) -> Result<WriteResult> {
+        self.commit_script_and_notify(script, options, &|| {})
+    }
+
+    fn commit_script_and_notify(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        on_stored: &dyn Fn(),
+    ) -> Result<WriteResult> {
         let attempt = Attempt::new(self, options, true);
         match attempt.mode {
             _ if !attempt.is_online => self.start_write(script, &attempt)?.wait_if_online(false),
             _ if options.reserve => self.run_reserved_write(script, options),
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
-            WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
+            WriteMode::Checked if options.retry => self.retry_on_head(script, attempt, on_stored),
             WriteMode::Strict
                 if !options.requires_earlier_writes && self.count_background_scripts() > 0 =>
             {
@@ -62,9 +83,18 @@ impl Replica {
     /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
     /// its way, so that many can be in flight. They take effect in the order of these calls.
     pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
+        self.submit_claimed_script(script, options).map(PendingWrite::release_claim)
+    }
+
+    /// Like [`Self::submit_script`], for a caller that waits for the outcome at once. While the handle
+    /// exists, no other call lists the write's refusal.
+    pub fn submit_claimed_script(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+    ) -> Result<PendingWrite> {
         check_transaction_control(script)?;
         self.start_write(script, &Attempt::new(self, options, true))
-            .map(PendingWrite::release_claim)
     }
 
     /// Puts the write in the outbox without using the network, even if pages that it needs are not

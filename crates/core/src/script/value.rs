@@ -73,6 +73,9 @@ pub struct Rows {
     pub sequential_rowids: Vec<(String, Range<i64>)>,
     /// In the result of a whole script that was not run as plain SQL: its changes, if they are known.
     pub effects: Option<Box<super::RunEffects>>,
+    /// In the result of a whole script that may write: `changes()` at its end, if that is known.
+    #[serde(with = "crate::format::Optional::<6>")]
+    pub changed_row_count: Option<u64>,
     /// The declared type of each column. Empty if a server ran the statement as part of a write.
     #[serde(skip)]
     pub declared_types: Vec<Option<String>>,

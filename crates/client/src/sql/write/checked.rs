@@ -61,13 +61,16 @@ impl Replica {
         &self,
         script: &Script,
         mut attempt: Attempt,
+        on_stored: &dyn Fn(),
     ) -> Result<WriteResult> {
         attempt.mode = WriteMode::Script;
         attempt.allows_no_change = true;
         loop {
             // The next checked write needs a snapshot that includes this one.
             self.engine.lock().request_sync_with_write();
-            match self.start_write(script, &attempt)?.wait_and_remove_if_refused() {
+            let mut pending = self.start_write(script, &attempt)?;
+            on_stored();
+            match pending.wait_and_remove_if_refused() {
                 // The id was supplied by the application, and has lost before.
                 Err(error) if is_expectation_failure(&error) => {
                     attempt.reference.id = derive_retry_id(attempt.reference.id);

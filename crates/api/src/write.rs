@@ -16,12 +16,11 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
-use crate::caller::Caller;
 use crate::source::Source;
-use crate::transaction;
+use crate::{Caller, Dispatcher};
 
 /// The refused writes whose tabs are expected to send their calls again.
-static KEPT_REFUSALS: Mutex<BTreeMap<TransactionId, PendingWrite>> = Mutex::new(BTreeMap::new());
+pub type KeptRefusals = Mutex<BTreeMap<TransactionId, PendingWrite>>;
 
 /// The write log stores this, so a new field needs a default.
 #[derive(Deserialize)]
@@ -52,59 +51,61 @@ pub fn parse_write_options(mode: Option<String>, based_on: Vec<String>) -> Resul
     Ok(options)
 }
 
-pub fn run_write(replica: &Replica, write: Write, caller: Caller) -> Result<Json> {
-    let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
-    let options = WriteOptions {
-        transaction_id: Some(id),
-        retry: write.retry,
-        is_background: write.background,
-        ..parse_write_options(write.mode, write.based_on)?
-    };
-    if write.is_recovered {
-        return replica.recover_script(&script, &options, !write.is_queued).map(Json::from);
+impl Dispatcher {
+    pub(crate) fn run_write(
+        &self,
+        replica: &Replica,
+        write: Write,
+        caller: &dyn Caller,
+    ) -> Result<Json> {
+        let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
+        let options = WriteOptions {
+            transaction_id: Some(id),
+            retry: write.retry,
+            is_background: write.background,
+            ..parse_write_options(write.mode, write.based_on)?
+        };
+        if write.is_recovered {
+            return replica.recover_script(&script, &options, !write.is_queued).map(Json::from);
+        }
+        let is_resent = write.is_resent && !is_read_only_script(&script);
+        let (kept_refusals, is_queued) = (&self.kept_refusals, write.is_queued);
+        let call = WriteCall { replica, kept_refusals, caller, id, script, options, is_queued };
+        let result = if is_resent { call.resume_write()? } else { call.start_write()? };
+        Ok(json::convert_write_result(&WriteResult { transaction_id: Some(id), ..result }))
     }
-    let is_resent = write.is_resent && !is_read_only_script(&script);
-    let call = WriteCall { replica, caller, id, script, options, is_queued: write.is_queued };
-    let result = if is_resent { call.resume_write()? } else { call.start_write()? };
-    Ok(json::convert_write_result(&WriteResult { transaction_id: Some(id), ..result }))
-}
 
-/// Commits the current attempt of the transaction `handle`, whose write has `id`.
-pub fn commit_attempt(
-    replica: &Replica,
-    handle: &str,
-    id: TransactionId,
-    is_resent: bool,
-    caller: Caller,
-) -> Result<Json> {
-    let (script, options) = Default::default();
-    let call = WriteCall { replica, caller, id, script, options, is_queued: false };
-    let result = match is_resent {
-        true => call.resume_write(),
-        false => transaction::submit_attempt(handle).and_then(|pending| {
-            caller.report_stored();
-            match replica.get_status().is_offline {
-                true => Ok(pending.get_local_result()),
-                false => call.wait_for_outcome(pending),
-            }
-        }),
-    };
-    let result = result.inspect_err(|error| transaction::record_failure(handle, error))?;
-    Ok(json::convert_write_result(&result))
-}
-
-/// Leaves the refused write `id` to any tab, since its own has not asked for it.
-pub fn release_refusal(id: TransactionId) {
-    KEPT_REFUSALS.lock().remove(&id);
-}
-
-pub fn release_all_refusals() {
-    KEPT_REFUSALS.lock().clear();
+    /// Commits the current attempt of the transaction `handle`, whose write has `id`.
+    pub(crate) fn commit_attempt(
+        &self,
+        replica: &Replica,
+        handle: &str,
+        id: TransactionId,
+        is_resent: bool,
+        caller: &dyn Caller,
+    ) -> Result<Json> {
+        let (kept_refusals, (script, options)) = (&self.kept_refusals, Default::default());
+        let call =
+            WriteCall { replica, kept_refusals, caller, id, script, options, is_queued: false };
+        let result = match is_resent {
+            true => call.resume_write(),
+            false => self.transactions.submit_attempt(handle).and_then(|pending| {
+                caller.report_stored();
+                match replica.get_status().is_offline {
+                    true => Ok(pending.get_local_result()),
+                    false => call.wait_for_outcome(pending),
+                }
+            }),
+        };
+        let result = result.inspect_err(|error| self.transactions.record_failure(handle, error))?;
+        Ok(json::convert_write_result(&result))
+    }
 }
 
 struct WriteCall<'a> {
     replica: &'a Replica,
-    caller: Caller,
+    kept_refusals: &'a KeptRefusals,
+    caller: &'a dyn Caller,
     id: TransactionId,
     script: Script,
     options: WriteOptions,
@@ -118,9 +119,10 @@ impl WriteCall<'_> {
             let pending = self.store_write(|| replica.queue_script(script, options))?;
             Ok(pending.get_local_result())
         } else if options.retry || replica.get_status().is_offline {
-            self.store_write(|| replica.execute_script(script, options))
+            let on_stored = || self.caller.report_stored();
+            self.store_write(|| replica.execute_script_and_notify(script, options, &on_stored))
         } else {
-            let pending = self.store_write(|| replica.submit_script(script, options))?;
+            let pending = self.store_write(|| replica.submit_claimed_script(script, options))?;
             self.caller.report_stored();
             self.wait_for_outcome(pending)
         }
@@ -164,7 +166,7 @@ impl WriteCall<'_> {
     }
 
     fn keep_refusal(&self, pending: PendingWrite) {
-        KEPT_REFUSALS.lock().insert(self.id, pending);
+        self.kept_refusals.lock().insert(self.id, pending);
         self.caller.report_kept_refusal();
     }
 
@@ -187,7 +189,7 @@ impl WriteCall<'_> {
 
     /// Returns the outcome of a call that has been started before.
     fn resume_write(&self) -> Result<WriteResult> {
-        let kept_refusal = KEPT_REFUSALS.lock().remove(&self.id);
+        let kept_refusal = self.kept_refusals.lock().remove(&self.id);
         let Some(mut pending) = self.replica.watch_latest_attempt(self.id).or(kept_refusal) else {
             return self.find_recorded_outcome();
         };

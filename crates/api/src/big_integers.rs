@@ -3,7 +3,8 @@
 use serde_json::{Value as Json, json};
 
 const TAG: &str = "$bigint";
-const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+/// The largest integer that JavaScript receives as a `number`.
+pub const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 fn visit_children(json: &mut Json, visit: fn(&mut Json)) {
     match json {

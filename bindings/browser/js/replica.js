@@ -1,0 +1,240 @@
+// The public API in both environments. `index.d.ts` documents it.
+
+import { Edit } from "./edit.js";
+import { encodeJson } from "./encoding.js";
+import { checkDefinedValues, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
+import { runTransaction } from "./transaction.js";
+
+/** The options of `openReplica` in both environments. */
+export const OPEN_OPTIONS = [
+  "volume", "endpoints", "token", "refreshToken", "offline", "cacheBytes", "timeoutMs", "callTimeoutMs", "userVersion", "pragmas",
+];
+const WRITE_OPTIONS = ["mode", "basedOn", "transactionId", "background"];
+const WRITE_KINDS = ["write", "queue", "commit"];
+const CHECK_SETTINGS = Symbol();
+const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
+const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
+/** How long `close` waits for an owner to note that refusals were reported. */
+const REPORT_TIMEOUT_MS = 5000;
+
+/**
+ * Resolves to a replica. `createChannel` receives the parsed `options`, and returns the channel that runs the calls:
+ * `channel.js` in a browser, and `node/channel.js` in Node.js.
+ */
+export async function createReplica(options, createChannel) {
+  const replica = new Replica(options, createChannel);
+  try {
+    await replica[CHECK_SETTINGS]();
+  } catch (error) {
+    await replica.close();
+    throw error;
+  }
+  return replica;
+}
+
+class Replica extends EventTarget {
+  #channel;
+  /** The settings of this handle, which each call carries. */
+  #settings;
+  /** The last unfinished `pinQuery` or `unpinQuery` call, by pin name. */
+  #lastPinCalls = new Map();
+  /** The last `markRefusalsReported` call, until it ends. */
+  #pendingReport;
+
+  constructor({ volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, createChannel) {
+    super();
+    const pragmas = Object.entries(options.pragmas ?? {}).map(([pragma, value]) => `${pragma} = ${value}`);
+    this.#settings = { pragmas, userVersion: options.userVersion };
+    this.#channel = createChannel({
+      settings: { volume, endpoints, timeoutMs, cacheBytes: options.cacheBytes },
+      handleSettings: this.#settings,
+      state: { token, isOffline: Boolean(offline) },
+      callTimeoutMs: options.callTimeoutMs ?? 4 * timeoutMs,
+      refreshToken: options.refreshToken && (async () => this.setToken(await options.refreshToken())),
+      onChange: (status) => this.dispatchEvent(new CustomEvent("change", { detail: status })),
+      eventTarget: this,
+    });
+  }
+
+  /** `kind` tells the owner how to schedule the call. */
+  async #call(call, kind = "other") {
+    const request = encodeJson({ ...call, ...this.#settings });
+    return this.#channel.sendCall({ request, kind, method: call.method, handle: call.handle, transactionId: WRITE_KINDS.includes(kind) ? call.transactionId : undefined });
+  }
+
+  /**
+   * Tells the owner that the application receives `refusals`, which until then block the writes that are built on them.
+   * The application's calls follow this one. It is not awaited, since the tab could close during that wait.
+   */
+  #markRefusalsReported(refusals) {
+    const transactionIds = refusals.flatMap(({ transactionId, blockedIds = [] }) => [transactionId, ...blockedIds]);
+    if (transactionIds.length === 0) return;
+    const reply = this.#call({ method: "markRefusalsReported", transactionIds })
+      .catch(() => {})
+      .then(() => {
+        if (this.#pendingReport === reply) this.#pendingReport = undefined;
+      });
+    this.#pendingReport = reply;
+  }
+
+  /** Waits for an owner, and fails if this handle's settings are invalid. */
+  [CHECK_SETTINGS]() {
+    return this.#call({ method: "checkSettings" });
+  }
+
+  async sync(options = {}) {
+    checkOptions(options, ["prefetch"]);
+    const report = await this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
+    this.#markRefusalsReported(report.conflicts);
+    return report;
+  }
+
+  subscribe(options = {}) {
+    checkOptions(options, ["onSync", "onError"]);
+    const controller = new AbortController();
+    this.#followVolume(options, controller.signal);
+    return { close: () => controller.abort() };
+  }
+
+  async #followVolume({ onSync = undefined, onError = undefined }, signal) {
+    const isActive = () => !signal.aborted && !this.#channel.isClosed();
+    // A listener that throws must not end the subscription.
+    const notify = (listener, value) => queueMicrotask(() => isActive() && listener?.(value));
+    const deliverReport = (report) => {
+      this.#markRefusalsReported(report.conflicts);
+      onSync(report);
+    };
+    for (let delayMs = MIN_RETRY_DELAY_MS; isActive(); ) {
+      try {
+        const result = await this.#call({ method: "waitForSnapshot" }, "snapshotWait");
+        if (result && onSync) notify(deliverReport, result);
+        delayMs = MIN_RETRY_DELAY_MS;
+      } catch (error) {
+        // The status reports these, and the call has done its own backoff.
+        if (TRANSIENT_ERROR_KINDS.includes(error.kind)) delayMs = MIN_RETRY_DELAY_MS;
+        else notify(onError, error);
+        await new Promise((resolve) => setTimeout(resolve, delayMs));
+        delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
+      }
+    }
+    const failure = this.#channel.getFailure();
+    if (failure && !signal.aborted) onError?.(failure);
+  }
+
+  async query(sql, parameters = [], options = {}) {
+    checkOptions(options, ["confirmedOnly"]);
+    const source = createSource(sql, parameters);
+    const confirmedOnly = options.confirmedOnly ?? false;
+    return this.#channel.tryQuery?.(sql, parameters, confirmedOnly) ?? this.#call({ method: "query", source, confirmedOnly }, "read");
+  }
+
+  async execute(sql, parameters = [], options = {}) {
+    checkOptions(options, [...WRITE_OPTIONS, "retry"]);
+    return this.#write("write", createSource(sql, parameters), options);
+  }
+
+  async queue(sql, parameters = [], options = {}) {
+    checkOptions(options, WRITE_OPTIONS);
+    return this.#write("queue", createSource(sql, parameters), options);
+  }
+
+  async #write(kind, source, options) {
+    // The id makes it safe to send the call again, to the next owner.
+    const { mode, retry = false, background = false, transactionId = crypto.randomUUID() } = options;
+    checkString("transactionId", transactionId);
+    const call = { method: "write", source, mode, basedOn: listReadTokens(options), retry, background, transactionId };
+    try {
+      return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
+    } catch (error) {
+      error.transactionId ??= transactionId;
+      throw error;
+    }
+  }
+
+  async transaction(callback, options = {}) {
+    checkOptions(options, ["mode", "basedOn"]);
+    return runTransaction(callback, { mode: options.mode, basedOn: listReadTokens(options) }, {
+      sendCall: (call, kind) => this.#call(call, kind),
+      createSource: (sql, parameters) => {
+        checkString("sql", sql);
+        return createSource(sql, parameters);
+      },
+    });
+  }
+
+  beginEdit(options = {}) {
+    checkOptions(options, ["basedOn"]);
+    return new Edit(this, listReadTokens(options));
+  }
+
+  async pinQuery(name, sql, parameters = []) {
+    await this.#updatePin({ method: "pinQuery", name, source: createSource(sql, parameters) });
+  }
+
+  async unpinQuery(name) {
+    await this.#updatePin({ method: "unpinQuery", name });
+  }
+
+  /** The owner stores a pin after fetching its pages, so `call` waits for the earlier calls with its name. */
+  async #updatePin(call) {
+    const request = encodeJson({ ...call, ...this.#settings });
+    const sendCall = () => this.#channel.sendCall({ request, kind: "other" });
+    const reply = this.#lastPinCalls.get(call.name)?.then(sendCall, sendCall) ?? sendCall();
+    this.#lastPinCalls.set(call.name, reply);
+    try {
+      await reply;
+    } finally {
+      if (this.#lastPinCalls.get(call.name) === reply) this.#lastPinCalls.delete(call.name);
+    }
+  }
+
+  async listOutbox() {
+    const writes = await this.#call({ method: "listOutbox" });
+    this.#markRefusalsReported(writes.filter(({ error }) => error));
+    return writes;
+  }
+
+  async listConflicts() {
+    // A "read" first runs without the network, and this one would then omit the rows of missing pages.
+    const conflicts = await this.#call({ method: "listConflicts" });
+    this.#markRefusalsReported(conflicts);
+    return conflicts;
+  }
+
+  async resolveConflict(token, resolution) {
+    [resolution].flat().forEach(checkDefinedValues);
+    await this.#call({ method: "resolveConflict", token, resolution }, "edit");
+  }
+
+  async retryWrite(transactionId, options = {}) {
+    checkOptions(options, ["force"]);
+    return this.#call({ method: "retryWrite", transactionId, force: options.force ?? false }, "edit");
+  }
+
+  async discardWrite(transactionId) {
+    await this.#call({ method: "discardWrite", transactionId }, "edit");
+  }
+
+  getStatus() {
+    return this.#call({ method: "getStatus" }, "status");
+  }
+
+  async setOffline(isOffline) {
+    this.#channel.updateState({ isOffline: Boolean(isOffline) });
+    await this.getStatus();
+  }
+
+  setToken(token) {
+    checkString("token", token);
+    this.#channel.updateState({ token });
+  }
+
+  async close() {
+    if (this.#pendingReport) {
+      let timer;
+      await Promise.race([this.#pendingReport, new Promise((resolve) => (timer = setTimeout(resolve, REPORT_TIMEOUT_MS)))]);
+      clearTimeout(timer);
+    }
+    return this.#channel.close();
+  }
+}

@@ -1,0 +1,163 @@
+//! The native client as a Node.js addon, for `js/node/channel.js` of the npm package.
+//!
+//! Invariant: no method waits for the network, an fsync or another thread. Each call runs on a thread of
+//! a pool, and its reply is a message to the event loop. Only a short read runs on the loop itself.
+
+mod inline_query;
+mod open;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use lazypage_api::{Caller, format_error};
+use lazypage_client::{Result, TokenRefresher};
+use lazypage_core::error;
+use napi::Status;
+use napi::bindgen_prelude::FnArgs;
+use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
+use napi_derive::napi;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::open::OpenReplica;
+
+/// A queued call could be the one that the running calls wait for, so this must not be reached.
+/// The package limits the calls of each replica to about 100.
+const MAX_THREAD_COUNT: usize = 32_768;
+
+/// The id of a call, the type of the message, and its JSON text.
+type Message = FnArgs<(u32, &'static str, String)>;
+/// It does not keep the event loop alive. A call has at most two messages.
+type MessageListener = ThreadsafeFunction<Message, (), Message, Status, false, true>;
+
+fn get_thread_pool() -> napi::Result<&'static Runtime> {
+    static POOL: OnceLock<std::io::Result<Runtime>> = OnceLock::new();
+    let pool = POOL.get_or_init(|| {
+        let mut builder = Builder::new_current_thread();
+        builder.max_blocking_threads(MAX_THREAD_COUNT).thread_name("lazypage-call").build()
+    });
+    pool.as_ref().map_err(|cause| napi::Error::from_reason(format!("no thread pool: {cause}")))
+}
+
+struct Shared {
+    listener: MessageListener,
+    /// Present between `open` and `close`.
+    replica: Mutex<Option<Arc<OpenReplica>>>,
+    /// Ends the running token refresh, with the new token if there is one.
+    token_sender: Mutex<Option<SyncSender<Option<String>>>>,
+}
+
+impl Shared {
+    fn send_message(&self, call_id: u32, message_type: &'static str, text: String) {
+        let message = (call_id, message_type, text).into();
+        self.listener.call(message, ThreadsafeFunctionCallMode::NonBlocking);
+    }
+
+    fn get_replica(&self) -> Result<Arc<OpenReplica>> {
+        self.replica.lock().clone().ok_or_else(|| error!(Unavailable, "the replica is closed"))
+    }
+
+    /// Returns a refresher that asks the application, and waits for at most `timeout`.
+    fn create_token_refresher(self: &Arc<Self>, timeout: Duration) -> TokenRefresher {
+        let shared = Arc::downgrade(self);
+        Arc::new(move || {
+            let (sender, receiver) = mpsc::sync_channel(1);
+            if let Some(shared) = shared.upgrade() {
+                *shared.token_sender.lock() = Some(sender);
+                shared.send_message(0, "tokenRequest", String::new());
+            }
+            let token = receiver.recv_timeout(timeout).ok().flatten();
+            token.ok_or_else(|| error!(TokenExpired, "`refreshToken` has returned no new token"))
+        })
+    }
+}
+
+struct RunningCall {
+    shared: Arc<Shared>,
+    id: u32,
+}
+
+impl Caller for RunningCall {
+    fn report_stored(&self) {
+        self.shared.send_message(self.id, "stored", String::new());
+    }
+
+    fn wait_for_wakeup(&self, timeout: Duration) {
+        std::thread::sleep(timeout.min(Duration::from_millis(100)));
+    }
+}
+
+/// One replica. Each method with a `call_id` ends with a message of the type `result` or `error`.
+#[napi]
+pub struct NativeReplica(Arc<Shared>);
+
+#[napi]
+impl NativeReplica {
+    #[napi(constructor)]
+    pub fn new(listener: MessageListener) -> Self {
+        let (replica, token_sender) = Default::default();
+        Self(Arc::new(Shared { listener, replica, token_sender }))
+    }
+
+    /// `settings` is the JSON text of [`open::Settings`].
+    #[napi(catch_unwind)]
+    pub fn open(&self, call_id: u32, settings: String) -> napi::Result<()> {
+        self.spawn_call(call_id, move |RunningCall { shared, .. }| {
+            let create_refresher = |timeout| shared.create_token_refresher(timeout);
+            let replica = OpenReplica::open(&settings, create_refresher).map_err(format_error)?;
+            *shared.replica.lock() = Some(Arc::new(replica));
+            Ok("null".to_owned())
+        })
+    }
+
+    /// Starts a call of `lazypage_api`. A write may first send a message of the type `stored`.
+    #[napi(catch_unwind)]
+    pub fn start_call(&self, call_id: u32, request: String) -> napi::Result<()> {
+        self.spawn_call(call_id, move |call| {
+            call.shared.get_replica().map_err(format_error)?.dispatcher.run_call(&request, call)
+        })
+    }
+
+    /// Closes the replica's files. No call may be running.
+    #[napi(catch_unwind)]
+    pub fn close(&self, call_id: u32) -> napi::Result<()> {
+        self.spawn_call(call_id, |call| {
+            let replica = call.shared.replica.lock().take();
+            drop(replica);
+            Ok("null".to_owned())
+        })
+    }
+
+    #[napi(catch_unwind)]
+    pub fn set_token(&self, token: String) {
+        self.0.get_replica().iter().for_each(|replica| replica.client.set_token(&token));
+    }
+
+    /// Answers a message of the type `tokenRequest`.
+    #[napi(catch_unwind)]
+    pub fn finish_token_refresh(&self, token: Option<String>) {
+        if let Some(sender) = self.0.token_sender.lock().take() {
+            // The refresh may have timed out.
+            _ = sender.try_send(token);
+        }
+    }
+
+    fn spawn_call(
+        &self,
+        id: u32,
+        run_call: impl FnOnce(&RunningCall) -> Result<String, String> + Send + 'static,
+    ) -> napi::Result<()> {
+        let call = RunningCall { shared: self.0.clone(), id };
+        get_thread_pool()?.spawn_blocking(move || {
+            let describe_panic = |_| Err(format_error(error!(Internal, "the call has panicked")));
+            match catch_unwind(AssertUnwindSafe(|| run_call(&call))).unwrap_or_else(describe_panic)
+            {
+                Ok(text) => call.shared.send_message(id, "result", text),
+                Err(text) => call.shared.send_message(id, "error", text),
+            }
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+// What an application does with Drizzle and Kysely. `orms.test.js` runs each scenario in Node.js and in Chromium.
+//
+// A scenario gets two replicas of a volume with `SCHEMA`, and reports each result with its expected value to `expect`.
+
+import { count, eq, relations, sql } from "drizzle-orm";
+import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
+import { Kysely, Migrator, sql as kyselySql } from "kysely";
+import { drizzle } from "lazypage/drizzle";
+import { LazypageDialect, kysely } from "lazypage/kysely";
+
+export const SCHEMA = `
+  CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT NOT NULL, hours INTEGER NOT NULL DEFAULT 0);
+  CREATE TABLE note (id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job, body TEXT UNIQUE);
+  INSERT INTO job (id, status) VALUES (1, 'scheduled'), (2, 'scheduled'), (3, 'scheduled')`;
+
+const job = sqliteTable("job", { id: integer().primaryKey(), status: text().notNull(), hours: integer().notNull().default(0) });
+const note = sqliteTable("note", { id: integer().primaryKey(), jobId: integer("job_id"), body: text() });
+const schema = {
+  job,
+  note,
+  jobRelations: relations(job, ({ many }) => ({ notes: many(note) })),
+  noteRelations: relations(note, ({ one }) => ({ job: one(job, { fields: [note.jobId], references: [job.id] }) })),
+};
+
+/** Drizzle wraps the errors of statements. */
+const getFailure = (promise) => promise.then(() => "no error", (error) => (error.cause ?? error).kind ?? error.message);
+
+/** The same operations in each ORM. `database` may be a transaction. */
+const ORMS = {
+  drizzle: {
+    open: (source, options) => drizzle(source, { schema, ...options }),
+    runTransaction: (database, callback) => database.transaction(callback),
+    readJob: (database, id) => database.select().from(job).where(eq(job.id, id)).get(),
+    updateJob: async (database, id, values) => (await database.update(job).set(values).where(eq(job.id, id))).changedRowCount,
+    insertNote: async (database, body) => (await database.insert(note).values({ jobId: 1, body })).lastInsertRowid,
+    listNotes: (database) => database.select({ id: note.id, body: note.body }).from(note).orderBy(note.body),
+  },
+  kysely: {
+    open: kysely,
+    runTransaction: (database, callback) => database.transaction().execute(callback),
+    readJob: (database, id) => database.selectFrom("job").selectAll().where("id", "=", id).executeTakeFirst(),
+    updateJob: async (database, id, values) => Number((await database.updateTable("job").set(values).where("id", "=", id).executeTakeFirst()).numUpdatedRows),
+    insertNote: async (database, body) => Number((await database.insertInto("note").values({ job_id: 1, body }).executeTakeFirst()).insertId),
+    listNotes: (database) => database.selectFrom("note").select(["id", "body"]).orderBy("body").execute(),
+  },
+};
+
+const COMMON_SCENARIOS = {
+  async statements({ open, readJob, updateJob, insertNote, listNotes }, [replica, other], expect) {
+    const database = open(replica);
+    expect([await readJob(database, 1), await readJob(database, 9)], [{ id: 1, status: "scheduled", hours: 0 }, undefined]);
+    await other.execute("UPDATE job SET hours = 4 WHERE id = 1");
+    expect([await updateJob(database, 1, { status: "done" }), await updateJob(database, 9, { status: "done" })], [1, 0]);
+    expect(await readJob(database, 1), { id: 1, status: "done", hours: 4 });
+    const id = await insertNote(database, "a");
+    const outcomes = await Promise.all(["a", "b", "b", "c"].map((body) => getFailure(insertNote(database, body))));
+    expect(outcomes, ["SqlError", "no error", "SqlError", "no error"]);
+    expect((await listNotes(database))[0], { id, body: "a" });
+  },
+
+  async transactions({ open, runTransaction, readJob, updateJob, insertNote, listNotes }, replicas, expect) {
+    const database = open(replicas[0]);
+    const failure = runTransaction(database, async (transaction) => {
+      await insertNote(transaction, "rolled back");
+      await insertNote(transaction, "rolled back");
+    });
+    expect([await getFailure(failure), await listNotes(database)], ["SqlError", []]);
+    const addHour = async (transaction) => {
+      const hours = (await readJob(transaction, 1)).hours + 1;
+      expect(await updateJob(transaction, 1, { hours }), 1);
+      return { id: await insertNote(transaction, `hour ${hours}`), body: `hour ${hours}` };
+    };
+    const databases = [database, open(replicas[1], { mode: "strict" })];
+    const notes = await Promise.all([0, 1, 0, 1, 0, 1, 0, 1].map((index) => runTransaction(databases[index], addHour)));
+    await replicas[0].sync();
+    expect([(await readJob(database, 1)).hours, await listNotes(database)], [8, notes.sort((left, right) => left.body.localeCompare(right.body))]);
+  },
+
+  async offline({ open, runTransaction, readJob, updateJob, insertNote, listNotes }, [replica, other], expect) {
+    const database = open(replica);
+    await replica.pinQuery("all", "SELECT * FROM job LEFT JOIN note ON job_id = job.id");
+    await replica.sync();
+    await replica.setOffline(true);
+    expect([await updateJob(database, 1, { status: "done" }), await updateJob(database, 9, { status: "done" })], [1, 0]);
+    await runTransaction(database, async (transaction) => insertNote(transaction, (await readJob(transaction, 2)).status));
+    await other.execute("UPDATE job SET status = 'cancelled' WHERE id = 2");
+    await replica.setOffline(false);
+    expect((await replica.sync()).conflicts.map(({ error }) => error), ["Conflict"]);
+    expect([(await readJob(database, 1)).status, await listNotes(database)], ["done", []]);
+  },
+
+  async form({ open, runTransaction, readJob, updateJob }, [replica, other], expect) {
+    const edit = replica.beginEdit();
+    const form = open(edit);
+    await readJob(form, 1);
+    await other.execute("UPDATE job SET status = 'cancelled' WHERE id = 2");
+    expect([await updateJob(form, 1, { status: "on site" }), await updateJob(form, 1, { hours: 2 })], [1, 1]);
+    await other.execute("UPDATE job SET status = 'cancelled' WHERE id = 1", [], { retry: true });
+    await replica.sync();
+    // Reading the row again does not hide the change that the user has not seen.
+    await readJob(form, 1);
+    expect(await getFailure(updateJob(form, 1, { status: "done" })), "Conflict");
+    expect(await getFailure(runTransaction(form, (transaction) => updateJob(transaction, 1, { status: "done" }))), "Conflict");
+
+    // One server loads the form, and another, whose replica is older, saves it.
+    for (const save of [updateJob, (database, ...rest) => runTransaction(database, (transaction) => updateJob(transaction, ...rest))]) {
+      await replica.execute("UPDATE job SET hours = hours + 1 WHERE id = 3", [], { retry: true });
+      await replica.sync();
+      const loading = replica.beginEdit();
+      const { hours } = await readJob(open(loading), 3);
+      const saveForm = (target, addedHours) => save(open(target.beginEdit({ basedOn: loading.readTokens })), 3, { hours: hours + addedHours });
+      expect([await saveForm(other, 10), await getFailure(saveForm(replica, 20))], [1, "Conflict"]);
+    }
+    await replica.sync();
+    expect((await replica.query("SELECT status, hours FROM job WHERE id IN (1, 3)")).rows, [["cancelled", 2], ["scheduled", 22]]);
+  },
+};
+
+export const SCENARIOS = {
+  ...Object.fromEntries(Object.entries(ORMS).flatMap(([ormName, orm]) =>
+    Object.entries(COMMON_SCENARIOS).map(([name, scenario]) => [`${ormName}-${name}`, (replicas, expect) => scenario(orm, replicas, expect)]))),
+
+  async "drizzle-features"([replica], expect) {
+    const database = drizzle(replica, { schema });
+    await database.transaction(async (transaction) => {
+      await transaction.insert(note).values({ id: 1, jobId: 1, body: "kept" });
+      const nested = transaction.transaction(async (inner) => {
+        await inner.insert(note).values({ id: 2, jobId: 1, body: "dropped" });
+        inner.rollback();
+      });
+      expect(await getFailure(nested), "Rollback");
+    });
+    expect(await database.query.job.findFirst({ columns: { id: true }, with: { notes: { columns: { body: true } } } }), { id: 1, notes: [{ body: "kept" }] });
+    const addHour = database.update(job).set({ hours: sql`${job.hours} + 1` });
+    const [{ changedRowCount }, rows] = await database.batch([addHour, database.select({ jobCount: count() }).from(job).where(eq(job.hours, 1))]);
+    expect([changedRowCount, rows], [3, [{ jobCount: 3 }]]);
+    expect(await getFailure(database.batch([addHour, database.insert(note).values({ jobId: 9 })])), "SqlError");
+    const upsert = database.insert(job).values({ id: 1, status: "new" }).onConflictDoUpdate({ target: job.id, set: { status: "updated" } });
+    expect(await upsert.returning(), [{ id: 1, status: "updated", hours: 1 }]);
+  },
+
+  async "kysely-features"([replica, other], expect) {
+    const database = new Kysely({ dialect: new LazypageDialect(replica) });
+    const migrations = {
+      1: { up: (migration) => migration.schema.createTable("part").addColumn("id", "integer", (column) => column.primaryKey()).execute() },
+      2: { up: (migration) => migration.schema.alterTable("part").addColumn("name", "text").execute() },
+    };
+    const { error, results } = await new Migrator({ db: database, provider: { getMigrations: async () => migrations } }).migrateToLatest();
+    expect([error?.message, results.map(({ status }) => status)], [undefined, ["Success", "Success"]]);
+    expect((await database.introspection.getTables()).find(({ name }) => name === "part").columns.map(({ name }) => name), ["id", "name"]);
+
+    const transaction = await database.startTransaction().execute();
+    await transaction.insertInto("part").values({ id: 1, name: "kept" }).execute();
+    const savepoint = await transaction.savepoint("before").execute();
+    await savepoint.insertInto("part").values({ id: 2 }).execute();
+    await savepoint.rollbackToSavepoint("before").execute();
+    await transaction.commit().execute();
+    expect((await kyselySql`WITH all_parts AS (SELECT * FROM part) SELECT * FROM all_parts`.execute(database)).rows, [{ id: 1, name: "kept" }]);
+
+    const lostUpdate = database.transaction().execute(async (attempt) => {
+      const { hours } = await ORMS.kysely.readJob(attempt, 1);
+      await other.execute("UPDATE job SET hours = 7 WHERE id = 1", [], { retry: true });
+      await ORMS.kysely.updateJob(attempt, 1, { hours: hours + 1 });
+    });
+    expect([await getFailure(lostUpdate), (await ORMS.kysely.readJob(database, 1)).hours], ["Conflict", 7]);
+  },
+
+  async "unknown-result"([replica], expect) {
+    await replica.sync();
+    await replica.setOffline(true);
+    const error = await ORMS.kysely.updateJob(kysely(replica), 1, { hours: 1 }).catch((failure) => failure);
+    expect([error.kind, error.isQueued], ["ResultUnknown", true]);
+  },
+};

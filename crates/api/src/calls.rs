@@ -1,0 +1,224 @@
+//! The methods of the JavaScript `Replica`, in terms of the Rust one.
+
+use std::time::Duration;
+
+use lazypage_client::{ConnectionSettings, ReadOptions, Replica, json};
+use lazypage_core::{Result, error};
+use serde::Deserialize;
+use serde_json::Value as Json;
+
+use crate::source::Source;
+use crate::write::{Write, parse_write_options};
+use crate::{Caller, Dispatcher};
+
+/// After this long, the subscribed tabs ask again, which shows that they are still open.
+const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize)]
+#[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Call {
+    Sync {
+        prefetch: Vec<Source>,
+    },
+    Query {
+        source: Source,
+        confirmed_only: bool,
+    },
+    Write(Write),
+    BeginAttempt {
+        handle: String,
+        mode: Option<String>,
+        based_on: Vec<String>,
+    },
+    RunStatements {
+        handle: String,
+        source: Source,
+    },
+    CommitAttempt {
+        handle: String,
+        transaction_id: String,
+        /// As for [`Write`].
+        #[serde(default)]
+        is_resent: bool,
+    },
+    FinishAttempt {
+        handle: String,
+    },
+    CloseTransaction {
+        handle: String,
+    },
+    /// Leaves a refused write to any tab, since its own has not asked for it.
+    ReleaseRefusal {
+        transaction_id: String,
+    },
+    /// A sync whose report no tab receives.
+    Upload,
+    PinQuery {
+        name: String,
+        source: Source,
+    },
+    UnpinQuery {
+        name: String,
+    },
+    ListOutbox,
+    ListConflicts,
+    ResolveConflict {
+        token: String,
+        resolution: Json,
+    },
+    RetryWrite {
+        transaction_id: String,
+        force: bool,
+    },
+    DiscardWrite {
+        transaction_id: String,
+    },
+    WaitForSnapshot,
+    /// A tab passes these refusals to the application. A reply alone may find its tab closed.
+    MarkRefusalsReported {
+        transaction_ids: Vec<String>,
+    },
+    Unsubscribe,
+    CheckSettings,
+    GetStatus,
+    /// Going offline waits for the pages that are on their way.
+    SetOffline {
+        is_offline: bool,
+    },
+    /// Stores the pages that followed an acknowledgement.
+    FinishWrites,
+}
+
+#[derive(Deserialize)]
+pub struct Request {
+    #[serde(flatten)]
+    call: Call,
+    #[serde(flatten)]
+    settings: HandleSettings,
+}
+
+/// The settings of the application's handle, which each request carries.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HandleSettings {
+    #[serde(default)]
+    pragmas: Vec<String>,
+    user_version: Option<i32>,
+    #[serde(default)]
+    is_local_only: bool,
+}
+
+impl HandleSettings {
+    /// Fails if a pragma is not a connection setting.
+    pub fn build_settings(&self) -> Result<ConnectionSettings> {
+        let mut settings = ConnectionSettings::default();
+        for pragma in &self.pragmas {
+            let describe_error =
+                || error!(InvalidArgument, "{pragma:?} is not a connection setting");
+            settings.run_pragma(&format!("PRAGMA {pragma}"))?.ok_or_else(describe_error)?;
+        }
+        settings.set_user_version(self.user_version);
+        settings.set_local_only(self.is_local_only);
+        Ok(settings)
+    }
+}
+
+impl Dispatcher {
+    pub(crate) fn run_request(&self, request: Request, caller: &dyn Caller) -> Result<Json> {
+        let replica = &self.replica.with_settings(request.settings.build_settings()?);
+        match request.call {
+            Call::Sync { prefetch } => {
+                let scripts = prefetch.into_iter().map(Source::into_script);
+                let report =
+                    replica.sync_without_delivery(&scripts.collect::<Result<Vec<_>>>()?)?;
+                Ok(json::convert_sync_report(&report))
+            }
+            Call::Query { source, confirmed_only } => {
+                let options = ReadOptions { confirmed_only };
+                Ok(json::convert_query_result(
+                    &replica.query_script(&source.into_script()?, options)?,
+                ))
+            }
+            Call::Write(write) => self.run_write(replica, write, caller),
+            Call::BeginAttempt { handle, mode, based_on } => self.transactions.begin_attempt(
+                replica,
+                &handle,
+                &parse_write_options(mode, based_on)?,
+            ),
+            Call::RunStatements { handle, source } => {
+                self.transactions.run_statements(&handle, source)
+            }
+            Call::CommitAttempt { handle, transaction_id, is_resent } => {
+                self.commit_attempt(replica, &handle, transaction_id.parse()?, is_resent, caller)
+            }
+            Call::FinishAttempt { handle } => Ok(self.transactions.finish_attempt(&handle).into()),
+            Call::CloseTransaction { handle } => {
+                self.transactions.close_transaction(&handle);
+                Ok(Json::Null)
+            }
+            Call::ReleaseRefusal { transaction_id } => {
+                self.kept_refusals.lock().remove(&transaction_id.parse()?);
+                Ok(Json::Null)
+            }
+            Call::Upload => replica.sync_before_write(&[]).map(|_| Json::Null),
+            Call::PinQuery { name, source } => {
+                replica.pin_query(&name, &source.into_script()?).map(Json::from)
+            }
+            Call::UnpinQuery { name } => replica.unpin_query(&name).map(Json::from),
+            Call::ListOutbox => Ok(json::convert_outbox(&replica.list_outbox_without_delivery())),
+            Call::ListConflicts => {
+                let conflicts = replica.list_conflicts_without_delivery()?;
+                Ok(conflicts.iter().map(json::convert_write_conflict).collect())
+            }
+            Call::ResolveConflict { token, resolution } => {
+                let resolution = json::parse_resolution(&resolution)?;
+                replica.resolve_conflict(&token.parse()?, &resolution).map(Json::from)
+            }
+            Call::RetryWrite { transaction_id, force } => {
+                let retry_write = if force { Replica::force_write } else { Replica::retry_write };
+                Ok(retry_write(replica, transaction_id.parse()?)?.to_string().into())
+            }
+            Call::DiscardWrite { transaction_id } => {
+                replica.discard_write(transaction_id.parse()?).map(Json::from)
+            }
+            Call::SetOffline { is_offline } => {
+                replica.set_offline(is_offline);
+                Ok(Json::Null)
+            }
+            Call::CheckSettings => Ok(Json::Null),
+            Call::GetStatus => Ok(self.describe_status()),
+            Call::WaitForSnapshot => self.wait_for_snapshot(replica, caller),
+            Call::MarkRefusalsReported { transaction_ids } => {
+                let ids =
+                    transaction_ids.iter().map(|id| id.parse()).collect::<Result<Vec<_>>>()?;
+                replica.mark_refusals_reported(&ids);
+                Ok(Json::Null)
+            }
+            Call::Unsubscribe => {
+                self.subscription.lock().take();
+                Ok(Json::Null)
+            }
+            Call::FinishWrites => {
+                replica.wait_for_own_writes();
+                Ok(Json::Null)
+            }
+        }
+    }
+
+    /// Returns the report of a sync, or null if none was due. A new subscription starts with a sync.
+    fn wait_for_snapshot(&self, replica: &Replica, caller: &dyn Caller) -> Result<Json> {
+        let (subscription, status) = (self.subscription.lock().take(), replica.get_status());
+        if status.is_offline {
+            caller.wait_for_wakeup(SNAPSHOT_WAIT_TIMEOUT);
+            return Ok(Json::Null);
+        }
+        let (report, subscription) = match subscription {
+            Some(mut subscription) if status.queued_write_count == 0 => {
+                (subscription.wait_without_delivery(SNAPSHOT_WAIT_TIMEOUT)?, subscription)
+            }
+            _ => (Some(replica.sync_without_delivery(&[])?), replica.subscribe()),
+        };
+        *self.subscription.lock() = Some(subscription);
+        Ok(report.as_ref().map(json::convert_sync_report).into())
+    }
+}
