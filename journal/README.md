@@ -108,6 +108,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 
 ## Storage
 
+- [periodic-snapshots](decisions/periodic-snapshots.md): A snapshot of each minute and hour costs two bytes of state.
+- [forks](decisions/forks.md): A fork lives on its parent's shard, to which its name is delegated.
 - [shard-log-and-checkpoints](decisions/shard-log-and-checkpoints.md): A checkpoint captures a shard by copy on write.
 - [layer-deltas](decisions/layer-deltas.md): Layers store old page versions as reverse chains of deltas.
 - [layer-reads](decisions/layer-reads.md): Summaries, lookups and the node's cache.

@@ -145,6 +145,20 @@ impl Client {
         })
     }
 
+    #[pyo3(signature = (volume, new_volume, *, snapshot=None))]
+    fn fork_volume(
+        &self,
+        py: Python<'_>,
+        volume: &str,
+        new_volume: &str,
+        snapshot: Option<u64>,
+    ) -> PyResult<u64> {
+        run_blocking(py, || {
+            let fork = self.0.get_admin().fork_volume(volume, new_volume, snapshot)?;
+            Ok(fork.forked_from.map_or(fork.head.id.lsn, |(_, lsn)| lsn))
+        })
+    }
+
     #[pyo3(signature = (volume, retention))]
     fn set_retention(
         &self,

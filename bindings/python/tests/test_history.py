@@ -28,3 +28,15 @@ def test_restore_by_time(
         client.restore_volume(volume, imported.lsn, base=1)
     assert client.restore_volume(volume, imported.lsn) == 3
     assert read_committed_rows(volume, "SELECT * FROM job") == [(1, "open")]
+
+
+def test_fork_changes_independently(
+    create_volume: Callable[[str], str], read_committed_rows: ReadRows
+) -> None:
+    client, volume = lazypage.Client(), create_volume(SCHEMA)
+    assert client.fork_volume(volume, fork := f"{volume}-staging") == 1
+    with client.open_replica(fork, "tester") as replica:
+        replica.sync()
+        replica.execute("UPDATE job SET state = 'done'")
+    assert read_committed_rows(volume, "SELECT * FROM job") == [(1, "open")]
+    assert read_committed_rows(fork, "SELECT * FROM job") == [(1, "done")]

@@ -30,6 +30,19 @@ pub struct Layer {
     /// 0.3.0 or earlier, whose root has filters instead.
     #[serde(with = "Required::<68>")]
     pub(crate) outcome_index: Option<BlobRange>,
+    #[serde(with = "Required::<88>")]
+    pub(crate) source: LayerSource,
+}
+
+/// The volume for which a layer's bytes were written.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LayerSource {
+    #[default]
+    Own,
+    /// A volume that this one was forked from. Its records and keys do not count.
+    Inherited,
+    /// As `Inherited`, and the bytes also have versions above `last_lsn`, which do not count.
+    InheritedPrefix,
 }
 
 /// What the planner needs to estimate garbage, and readers to skip a layer, without opening it.
@@ -90,6 +103,17 @@ impl Layer {
     /// Iterates over the object ranges that the layer references.
     pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
         self.extents.iter().map(|(_, extent)| *extent)
+    }
+
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.source != LayerSource::Own
+    }
+
+    /// Returns whether every version in the layer's bytes counts, and is in (`since`, `until`].
+    pub(crate) fn is_within(&self, since: Lsn, until: Lsn) -> bool {
+        since < self.first_lsn
+            && self.last_lsn <= until
+            && self.source != LayerSource::InheritedPrefix
     }
 
     /// Translates a range of the layer to a range of an object. A blob never spans two extents.
@@ -170,6 +194,19 @@ impl Manifest {
     /// Iterates over the object ranges that the manifest references.
     pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
         self.layers.iter().flat_map(Layer::iter_extents)
+    }
+
+    /// Returns the manifest of a fork at `lsn`, which must be retained and at most the last LSN. It
+    /// refers to the same bytes, and has no record.
+    pub fn fork_at(&self, lsn: Lsn) -> Self {
+        let inherit_layer = |layer: &Layer| {
+            let is_prefix = layer.last_lsn > lsn || layer.source == LayerSource::InheritedPrefix;
+            let source =
+                if is_prefix { LayerSource::InheritedPrefix } else { LayerSource::Inherited };
+            Layer { last_lsn: layer.last_lsn.min(lsn), source, ..layer.clone() }
+        };
+        let layers = self.layers.iter().take_while(|layer| layer.first_lsn <= lsn);
+        Self { layers: layers.map(inherit_layer).collect() }
     }
 
     /// Appends `layer`, or refuses it with no effect if it starts before the last layer's end.

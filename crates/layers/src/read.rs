@@ -69,6 +69,7 @@ fn probe_layer<'a>(
     lsn: Lsn,
     get_block: impl FnOnce(&Extent) -> Option<Arc<IndexBlock>>,
 ) -> Result<Probe<'a>> {
+    let lsn = lsn.min(layer.last_lsn);
     let lsn_offset = lsn - layer.first_lsn;
     let mut location =
         root.truncations.find_previous(page, lsn).map(|lsn| VersionLocation { lsn, chain: None });
@@ -180,7 +181,7 @@ impl LayerStore {
             self.open_layers(layers.take_while(|it| it.last_lsn > since).collect()).await?;
         let (mut changed, mut divided_layers) = (Vec::new(), Vec::new());
         for (layer, root) in layers {
-            if since < layer.first_lsn && layer.last_lsn <= lsn {
+            if layer.is_within(since, lsn) {
                 changed.extend(pages.extract_if(.., |page| root.has_changed_page(*page)));
             } else {
                 divided_layers.push((layer, root));

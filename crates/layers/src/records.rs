@@ -9,7 +9,11 @@ use crate::format::records::{Record, RecordBlock, RecordBlockEntry};
 use crate::{CommitRecord, Layer, LayerStore, Manifest, Result};
 
 pub(crate) fn iter_record_layers(manifest: &Manifest) -> impl Iterator<Item = &Layer> {
-    manifest.get_layers().iter().rev().filter(|layer| layer.statistics.record_bytes > 0)
+    manifest
+        .get_layers()
+        .iter()
+        .rev()
+        .filter(|layer| layer.statistics.record_bytes > 0 && !layer.is_inherited())
 }
 
 impl LayerStore {

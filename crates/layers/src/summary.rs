@@ -39,11 +39,12 @@ impl LayerStore {
                 && layer.statistics.changed_page_count > 0
         });
         for (layer, root) in self.open_layers(layers.collect()).await? {
-            if from_lsn < layer.first_lsn && layer.last_lsn <= to_lsn {
+            if layer.is_within(from_lsn, to_lsn) {
                 summary |= &root.pages.0;
                 summary |= root.truncations.get_pages();
                 continue;
             }
+            let to_lsn = to_lsn.min(layer.last_lsn);
             for truncation in root.truncations.get_entries() {
                 if from_lsn < truncation.lsn && truncation.lsn <= to_lsn {
                     summary |= &truncation.pages.0;

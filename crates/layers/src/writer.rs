@@ -203,7 +203,16 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         statistics.overwritten_page_count =
             changed.range_cardinality(0..statistics.base_page_count) as u32;
         let extents = self.extents.into();
-        Ok(Layer { first_lsn, last_lsn, page_size, root, extents, statistics, outcome_index })
+        Ok(Layer {
+            first_lsn,
+            last_lsn,
+            page_size,
+            root,
+            extents,
+            statistics,
+            outcome_index,
+            source: Default::default(),
+        })
     }
 
     /// Lets other tasks run, so that encoding a large layer does not delay commits.

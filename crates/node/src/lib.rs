@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod context;
 mod memory;
+mod names;
 mod node;
 mod operations;
 mod prefetch;

@@ -53,6 +53,10 @@ pub fn authorize_request(
         Request::Volume { volume, operation } => {
             check_name(&volume.name)?;
             claims.check_access(&volume.name, get_required_access(operation))?;
+            if let Operation::Admin(VolumeAdminOperation::Fork { name, .. }) = operation {
+                check_name(name)?;
+                claims.check_access(name, Access::Admin)?;
+            }
             check_operation(operation)?;
         }
         Request::Cluster(operation) => {

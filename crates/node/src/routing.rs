@@ -1,5 +1,6 @@
 //! Brings a request to the node that can serve it: the leader of its shard, or for a read at a
-//! known snapshot, any replica. A request is forwarded at most once.
+//! known snapshot, any replica. A request is forwarded at most once for each shard. It reaches a
+//! second shard if the first one does not hold the name of its volume.
 //!
 //! A forwarded message is a [`ForwardHeader`], then the envelope as the device sent it.
 //! Its reply is the frames, or no message at all if the receiver does not lead the shard.
@@ -17,7 +18,6 @@ use lazypage_core::{
 use lazypage_placement::LostNodes;
 use lazypage_shard::Shard;
 use lazypage_transport::{
-    find_shard_id,
     peer::Responder,
     server::{DeviceRequest, FrameSink, HandshakeAttempt, RequestContext, RequestHandler},
     token::Claims,
@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     NodeAddress,
+    names::{NameRequest, find_other_shard, guess_shard, serve_name_request},
     node::Node,
     operations::cluster::run_cluster_operation,
     request::{AuthorizedRequest, authenticate_token, authorize_request, check_claims},
@@ -48,12 +49,21 @@ const FOLLOWER_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Larger requests use their own connection, so that they do not delay small ones.
 const MAX_URGENT_REQUEST_BYTES: usize = 64 << 10;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct ForwardHeader {
     shard_id: u32,
     is_first_request: bool,
     /// The envelope lacks it if the device's connection has kept it.
     token: String,
+    /// If it is present, no envelope follows.
+    #[serde(with = "lazypage_core::format::Required::<96>")]
+    name_request: Option<NameRequest>,
+}
+
+/// Returns the message that has the leader of `shard_id` serve `request`.
+pub fn encode_name_request(shard_id: u32, request: NameRequest) -> Bytes {
+    encode_value(&ForwardHeader { shard_id, name_request: Some(request), ..Default::default() })
+        .into()
 }
 
 #[async_trait]
@@ -92,7 +102,7 @@ impl RequestHandler for Node {
             wait_for_revocations(self, &request).await?;
             match &request.request {
                 Request::Volume { volume, .. } => {
-                    let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
+                    let shard_id = guess_shard(self, volume);
                     route_request(self, shard_id, request, &sink).await
                 }
                 Request::Cluster(operation) => {
@@ -141,15 +151,18 @@ fn is_status_request(request: &Request) -> bool {
 /// Sends the whole reply to `request`, or returns the error that is to be its last frame.
 pub async fn route_request(
     node: &Node,
-    shard_id: u32,
+    mut shard_id: u32,
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) -> Result<()> {
     let deadline = Instant::now() + LEADER_TIMEOUT;
     loop {
         if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
-            serve_request(node, &shard, request, sink).await;
-            return Ok(());
+            let Some(other_id) = find_other_shard(node, &shard, &request.request).await? else {
+                serve_request(node, &shard, request, sink).await;
+                return Ok(());
+            };
+            shard_id = other_id;
         }
         for leader in node.topology.list_leader_candidates(shard_id) {
             if leader.id != node.id
@@ -196,8 +209,12 @@ async fn forward_request(
 ) -> Result<bool> {
     let lane = u8::from(request.encoded.len() > MAX_URGENT_REQUEST_BYTES);
     let AuthorizedRequest { is_first_request, token, .. } = request;
-    let header =
-        ForwardHeader { shard_id, is_first_request: *is_first_request, token: token.clone() };
+    let header = ForwardHeader {
+        shard_id,
+        is_first_request: *is_first_request,
+        token: token.clone(),
+        name_request: None,
+    };
     let mut message = encode_value(&header);
     message.extend_from_slice(&request.encoded);
     let Ok(mut replies) = node.forwarder.forward_message(leader, lane, message.into()) else {
@@ -244,7 +261,10 @@ async fn forward_request(
 pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSink) {
     let mut encoded = &message[..];
     let Ok(header) = Input::Message.take_value(&mut encoded) else { return };
-    let ForwardHeader { shard_id, is_first_request, token } = header;
+    let ForwardHeader { shard_id, is_first_request, token, name_request } = header;
+    if let Some(request) = name_request {
+        return Box::pin(serve_name_request(node, shard_id, request, &sink)).await;
+    }
     let encoded = message.slice_ref(encoded);
     let request = decode_envelope(&encoded).and_then(|envelope| {
         let claims = authenticate_token(node, &token)?;
@@ -254,7 +274,16 @@ pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSin
     match request {
         Ok(request) => {
             if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
-                serve_request_for_peer(node, &shard, request, &sink).await;
+                let result = match find_other_shard(node, &shard, &request.request).await {
+                    Ok(None) => return serve_request_for_peer(node, &shard, request, &sink).await,
+                    Ok(Some(other_id)) => {
+                        Box::pin(route_request(node, other_id, request, &sink)).await
+                    }
+                    Err(error) => Err(error),
+                };
+                if result.is_err() {
+                    send_last_frame(&sink, result).await;
+                }
             }
         }
         Err(error) => send_last_frame(&sink, Err(error)).await,

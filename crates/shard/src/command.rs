@@ -20,7 +20,7 @@ use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    RebuildReport,
+    Delegation, RebuildReport,
     background::HotPages,
     format::{convert_decode_error, split_version},
     shared_input::{deserialize_deltas, share_input},
@@ -145,6 +145,24 @@ pub(crate) enum Operation {
     AdoptPurgeWatermark(ObjectId),
     /// Takes over the deleted names of earlier generations, oldest first.
     AdoptDeletedNames(Vec<Digest>),
+    ForkVolume(Box<Fork>),
+    /// As `Deduplicated`, but refused unless the name fence has the first value.
+    Fenced(u64, TransactionId, VolumeId, VolumeOperation),
+    /// Refuses the commands that name an earlier fence.
+    RaiseNameFence,
+    /// Replaces the delegation of a name, if that still has the `version` of the new one.
+    SetDelegation(String, Delegation),
+}
+
+/// Creates a volume from a flushed snapshot of another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    pub id: VolumeId,
+    pub name: String,
+    pub parent: SnapshotInfo,
+    pub device: String,
+    /// Present if another shard has delegated the name.
+    pub name_fence: Option<u64>,
 }
 
 impl Operation {

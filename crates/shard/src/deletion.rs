@@ -57,14 +57,28 @@ impl Shard {
         volume_id: VolumeId,
         transaction_id: TransactionId,
     ) -> Result<()> {
+        self.undelete_claimed_volume(volume_id, transaction_id, async { Ok(None) }).await
+    }
+
+    /// Like [`Self::undelete_volume`]. `claim_name` returns the name fence if the name is delegated.
+    pub async fn undelete_claimed_volume(
+        &self,
+        volume_id: VolumeId,
+        transaction_id: TransactionId,
+        claim_name: impl Future<Output = Result<Option<u64>>>,
+    ) -> Result<()> {
         if let Some(result) = self.lock_state().find_admin_result(transaction_id) {
             return result;
         }
+        let name_fence = claim_name.await?;
         self.propose_to_volume(volume_id, VolumeOperation::BeginUndelete(transaction_id)).await?;
         self.request_checkpoint().await?;
         self.confirm_storage_owner().await?;
         let operation = VolumeOperation::FinishUndelete(transaction_id);
-        let operation = Operation::Deduplicated(transaction_id, volume_id, operation);
+        let operation = match name_fence {
+            Some(fence) => Operation::Fenced(fence, transaction_id, volume_id, operation),
+            None => Operation::Deduplicated(transaction_id, volume_id, operation),
+        };
         self.propose_operation(operation).await.map(drop)
     }
 

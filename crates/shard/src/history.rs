@@ -175,12 +175,16 @@ impl Shard {
                 .collect();
             let (manifest, record_floor) =
                 (volume.manifest.clone(), volume.retention.get_record_floor());
+            let first_commit = volume.fork_origin.as_ref().map(|origin| origin.describe_commit());
             Ok(async move {
                 let remaining_count = limit - commits.len();
                 if remaining_count > 0 {
                     let older = self.layer_store.list_commits(&manifest, until, remaining_count);
                     commits.extend(older.await?);
                 }
+                let is_listed = |commit: &CommitInfo| (1..=until).contains(&commit.lsn);
+                commits.extend(first_commit.filter(is_listed));
+                commits.truncate(limit);
                 // Compaction drops expired records from some layers before others.
                 commits.retain(|commit| commit.lsn >= record_floor);
                 Ok(commits)

@@ -22,10 +22,12 @@ mod checkpoint;
 mod clock;
 mod command;
 mod config;
+mod delegation;
 mod deletion;
 mod deltas;
 mod devices;
 mod faults;
+mod forks;
 mod format;
 mod generation;
 mod history;
@@ -54,6 +56,7 @@ pub use background::MissingObjects;
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
+pub use forks::ForkRequest;
 pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
 pub use ownership::{ClusterId, ClusterMetadata, Ownership, Takeover};
@@ -62,7 +65,8 @@ pub use revocations::{RevocationListing, StoredRevocations};
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
 pub use state::{
-    MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS, MAX_VOLUME_VALUE_BYTES,
+    Delegation, MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS,
+    MAX_VOLUME_VALUE_BYTES,
 };
 pub use types::*;
 pub use view::SnapshotView;

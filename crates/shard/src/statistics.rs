@@ -1,6 +1,6 @@
 //! A replica's counters, and the gauges that sum over its volumes.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use tokio::time::Instant;
 
@@ -28,6 +28,7 @@ impl Shard {
 
     fn sum_volumes(&self) -> ShardStatistics {
         let mut sums = ShardStatistics::default();
+        let mut shared_extents = HashSet::new();
         for volume in self.lock_state().iter_volumes() {
             let layer_count = volume.manifest.get_layers().len() as u64;
             sums.volume_count += u64::from(volume.deletion.is_none());
@@ -35,7 +36,10 @@ impl Shard {
             sums.lease_count += volume.retention.get_leases().len() as u64;
             sums.layer_count += layer_count;
             sums.max_layers_per_volume = sums.max_layers_per_volume.max(layer_count);
-            sums.stored_bytes += volume.get_stored_bytes();
+            let may_share = volume.fork_origin.is_some() || volume.ancestor_id.is_some();
+            let extents =
+                volume.iter_extents().filter(|extent| !may_share || shared_extents.insert(*extent));
+            sums.stored_bytes += extents.map(|extent| extent.length).sum::<u64>();
         }
         sums
     }

@@ -76,6 +76,8 @@ class Client:
         """Returns the newest retained snapshot at or before `at`, which must have a time zone."""
     def restore_volume(self, volume: str, snapshot: int, *, base: int | None = None) -> int:
         """Commits the content of `snapshot`, and returns the new LSN. `base` must be the head."""
+    def fork_volume(self, volume: str, new_volume: str, *, snapshot: int | None = None) -> int:
+        """Creates `new_volume` from a snapshot, by default the head, and returns its LSN."""
     def set_retention(self, volume: str, retention: timedelta | None) -> None:
         """Keeps a snapshot of each minute for `retention`. `None` selects the cluster's periods."""
 

@@ -27,6 +27,13 @@ pub enum VolumeCommand {
         #[arg(long, value_name = "BYTES", default_value = "4096", value_parser = parse_page_size)]
         page_size: PageSize,
     },
+    /// Create a volume from a snapshot of another, without copying its pages
+    Fork {
+        volume: String,
+        new_volume: String,
+        #[command(flatten)]
+        snapshot: SnapshotChoice,
+    },
     /// Show the latest LSN, the size and the leader
     Info { volume: String },
     /// List all volumes
@@ -132,6 +139,10 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
         VolumeCommand::Create { volume, page_size } => {
             report_volume(&admin.create_volume(&volume, page_size)?)
         }
+        VolumeCommand::Fork { volume, new_volume, snapshot } => {
+            let fork = |lsn| Ok(report_volume(&admin.fork_volume(&volume, &new_volume, lsn)?));
+            snapshot.run_command(admin, &volume, fork)?
+        }
         VolumeCommand::Info { volume } => report_volume(&admin.get_volume_info(&volume)?),
         VolumeCommand::List { deleted: true } => {
             let volumes =
@@ -152,9 +163,15 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
             Report::from_list("volumes", volumes, VOLUME_FIELDS)
         }
         VolumeCommand::Delete { volume, purge: true, id } => {
-            let (id, deferral_end_ms) = admin.purge_volume_with_deferral(&volume, id)?;
-            let json = json!({ "name": volume, "volume_id": id.to_string() });
-            let mut report = Report::new(json, format!("purged volume {volume} with the id {id}"));
+            let (id, forks) = admin.list_forks(&volume, id)?;
+            let (id, deferral_end_ms) = admin.purge_volume_with_deferral(&volume, Some(id))?;
+            let mut text = format!("purged volume {volume} with the id {id}\n");
+            for VolumeInfo { name, head, .. } in &forks {
+                text += &format!("the fork {name} with the id {} keeps its data\n", head.volume_id);
+            }
+            let forks = Vec::from_iter(forks.iter().map(convert_volume));
+            let json = json!({ "name": volume, "volume_id": id.to_string(), "forks": forks });
+            let mut report = Report::new(json, text);
             if let Some(end_ms) = deferral_end_ms {
                 report.append_report(super::status::report_deferral(end_ms));
             }
@@ -287,6 +304,7 @@ fn convert_volume(info: &VolumeInfo) -> Value {
             humantime::format_duration(Duration::from_millis(retention_ms)).to_string()
         }),
         "retention_ms": info.retention_ms,
+        "forked_from": info.forked_from.as_ref().map(|(name, lsn)| json!({ "name": name, "lsn": lsn })),
     })
 }
 

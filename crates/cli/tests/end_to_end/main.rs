@@ -3,6 +3,7 @@
 mod support;
 mod transfer_load;
 
+mod forks;
 mod garbage_collection;
 
 mod cluster_commands;

@@ -1,9 +1,10 @@
-//! Earlier snapshots by their time, and how long they are retained.
+//! Earlier snapshots by their time, how long they are retained, and forks of them.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lazypage_core::{
-    Result, TransactionId,
+    Lsn, Result, TransactionId, VolumeId,
+    limits::check_name,
     wire::{AdminReply, CommitInfo, Frame, VolumeAdminOperation, VolumeInfo},
 };
 
@@ -21,6 +22,31 @@ impl Admin {
         let frames = self.manage_volume(name, VolumeAdminOperation::FindSnapshot { time_ms })?;
         find_frame(frames, "Log", |frame| match frame {
             Frame::Admin(AdminReply::Log(mut commits)) => commits.pop(),
+            _ => None,
+        })
+    }
+
+    /// Creates the volume `fork_name` with the content and the LSN of the snapshot `lsn` (by default
+    /// the head), and copies no page. It needs `admin` access to both names.
+    pub fn fork_volume(&self, name: &str, fork_name: &str, lsn: Option<Lsn>) -> Result<VolumeInfo> {
+        check_name(fork_name)?;
+        let id = VolumeId(generate_id_bytes());
+        let operation = VolumeAdminOperation::Fork { name: fork_name.to_owned(), id, lsn };
+        self.manage_volume_by_id(name, self.get_volume_id(name)?, operation)
+            .and_then(read_volume_info)
+    }
+
+    /// Returns the forks, deleted or not, that would keep data of the volume after
+    /// [`Self::purge_volume`] with the same arguments, and the id of that volume.
+    pub fn list_forks(
+        &self,
+        name: &str,
+        id: Option<VolumeId>,
+    ) -> Result<(VolumeId, Vec<VolumeInfo>)> {
+        let id = self.find_stored_volume(name, id)?;
+        let frames = self.manage_volume_by_id(name, id, VolumeAdminOperation::ListForks)?;
+        find_frame(frames, "Volumes", |frame| match frame {
+            Frame::Admin(AdminReply::Volumes(forks)) => Some((id, forks)),
             _ => None,
         })
     }

@@ -75,17 +75,22 @@ impl Admin {
         name: &str,
         id: Option<VolumeId>,
     ) -> Result<(VolumeId, Option<u64>)> {
-        let id = match self.get_volume_info(name).map(|info| info.head.volume_id) {
-            Ok(named_id) if id.is_none_or(|id| id == named_id) => named_id,
-            Err(error) if error.kind != ErrorKind::VolumeNotFound => return Err(error),
-            _ => self.find_deleted_volume(name, id)?,
-        };
+        let id = self.find_stored_volume(name, id)?;
         let frames = self.manage_volume_by_id(name, id, VolumeAdminOperation::Purge)?;
         let deferral_end_ms = frames.into_iter().find_map(|frame| match frame {
             Frame::Admin(AdminReply::DeletesDeferred { end_ms }) => Some(end_ms),
             _ => None,
         });
         Ok((id, deferral_end_ms))
+    }
+
+    /// Without `id`, returns the volume that has `name`, or else the last deleted one that had it.
+    pub(super) fn find_stored_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
+        match self.get_volume_id(name) {
+            Ok(named_id) if id.is_none_or(|id| id == named_id) => Ok(named_id),
+            Err(error) if error.kind != ErrorKind::VolumeNotFound => Err(error),
+            _ => self.find_deleted_volume(name, id),
+        }
     }
 
     fn find_deleted_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {

@@ -79,6 +79,16 @@ pub enum VolumeAdminOperation {
         transaction_id: TransactionId,
         retention_ms: Option<u64>,
     },
+    /// Creates the volume `name` with the `id` and the content of a snapshot, by default the head.
+    /// Also needs `admin` access to `name`. Replies `Volume` with the fork.
+    Fork {
+        name: String,
+        id: VolumeId,
+        lsn: Option<Lsn>,
+    },
+    /// Replies `Volumes` with the forks, deleted or not, that descend from a volume, which may be
+    /// deleted. Needs `VolumeRef::id`.
+    ListForks,
 }
 
 /// Manages the cluster. Needs `admin` access to all volumes.
@@ -147,6 +157,9 @@ pub struct VolumeInfo {
     /// Set by [`VolumeAdminOperation::SetRetention`].
     #[serde(with = "Optional::<88>")]
     pub retention_ms: Option<u64>,
+    /// The name that a fork's parent had, and the LSN of the fork's first snapshot.
+    #[serde(with = "Optional::<89>")]
+    pub forked_from: Option<(String, Lsn)>,
 }
 
 /// A volume that can still be undeleted.

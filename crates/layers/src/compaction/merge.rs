@@ -48,8 +48,10 @@ pub(super) async fn merge_layers(
         statistics,
     };
     let mut writer = LayerWriter::new(sink, header);
-    let outcome_cursors = merge_records(store, &mut writer, &inputs, retention).await?;
-    merge_keys(store, &mut writer, &inputs, retention.get_record_floor()).await?;
+    let own_inputs =
+        Vec::from_iter(inputs.iter().filter(|(layer, _)| !layer.is_inherited()).cloned());
+    let outcome_cursors = merge_records(store, &mut writer, &own_inputs, retention).await?;
+    merge_keys(store, &mut writer, &own_inputs, retention.get_record_floor()).await?;
     merge_versions(store, &mut writer, &inputs, &truncations, retention).await?;
     merge_outcome_indexes(store, &mut writer, outcome_cursors).await?;
     writer.finish_layer().await
@@ -68,7 +70,10 @@ pub(super) async fn load_uncached<T: Metadata>(
 fn merge_truncations(inputs: &[(&Layer, Arc<Root>)], retention: &Retention) -> Truncations {
     let mut merged = Vec::new();
     let (mut superseded, mut next_lsn) = (RoaringBitmap::new(), Lsn::MAX);
-    for truncation in inputs.iter().flat_map(|(_, root)| root.truncations.get_entries()).rev() {
+    let truncations = inputs.iter().flat_map(|(layer, root)| {
+        root.truncations.get_entries().iter().filter(|truncation| truncation.lsn <= layer.last_lsn)
+    });
+    for truncation in truncations.rev() {
         if retention.retains_any(truncation.lsn..next_lsn) {
             superseded.clear();
         }
@@ -101,7 +106,8 @@ async fn merge_versions(
         for cursor in &mut cursors {
             while let Some(chain) = cursor.chains.pop_front_if(|chain| chain.page == page) {
                 let mut kept_positions = Vec::new();
-                for (position, &lsn) in chain.lsns.iter().enumerate() {
+                let versions = chain.lsns.iter().enumerate();
+                for (position, &lsn) in versions.filter(|(_, lsn)| **lsn <= cursor.layer.last_lsn) {
                     let end = next_lsn.min(truncations.find_next(page, lsn).unwrap_or(Lsn::MAX));
                     if end == Lsn::MAX || retention.retains_any(lsn..end) {
                         kept_positions.push(position);

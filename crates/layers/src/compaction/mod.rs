@@ -7,7 +7,10 @@ mod merge_records;
 mod plan;
 mod relocate;
 mod retention;
+mod sharing;
 pub(crate) mod throttle;
+
+use std::collections::HashMap;
 
 use lazypage_core::{Lsn, UploadPriority};
 
@@ -101,7 +104,7 @@ impl LayerStore {
         let priority = tasks.iter().map(|task| task.priority).max().unwrap_or_default();
         let mut sink =
             ObjectSink::new(self, namer).with_rate_limit(rate_limit).with_priority(priority);
-        let mut replacements = Vec::new();
+        let (mut replacements, mut copies) = (Vec::new(), HashMap::new());
         let mut input_error = None;
         let mut tasks = tasks.into_iter();
         let mut prefetched_count = 0;
@@ -111,7 +114,7 @@ impl LayerStore {
             }
             let Some(task) = tasks.next() else { break };
             prefetched_count -= 1;
-            match self.run_action(&mut sink, &task.action).await {
+            match self.run_action(&mut sink, &task.action, &mut copies).await {
                 Ok(output) => {
                     let inputs = task.get_input_layers().iter().map(Layer::compute_fingerprint);
                     let replacement = Replacement { inputs: inputs.collect(), output };
@@ -149,13 +152,18 @@ impl LayerStore {
         task_count.max(1)
     }
 
-    async fn run_action(&self, sink: &mut ObjectSink<'_>, action: &TaskAction) -> Result<Layer> {
+    async fn run_action(
+        &self,
+        sink: &mut ObjectSink<'_>,
+        action: &TaskAction,
+        copies: &mut HashMap<Extent, Extent>,
+    ) -> Result<Layer> {
         match action {
             TaskAction::Merge { layers, retention } => {
                 merge::merge_layers(self, sink, layers, retention).await
             }
             TaskAction::Relocate { layer, extent_indexes } => {
-                relocate::relocate_extents(self, sink, layer, extent_indexes).await
+                relocate::relocate_extents(self, sink, layer, extent_indexes, copies).await
             }
         }
     }

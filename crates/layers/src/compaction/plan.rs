@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use lazypage_core::UploadPriority;
 
-use super::{CompactionTask, Retention, TaskAction};
+use super::{CompactionTask, Retention, TaskAction, sharing::SharedExtents};
+use crate::manifest::LayerSource;
 use crate::{Layer, Manifest, ObjectId};
 
 /// When to compact.
@@ -95,23 +96,26 @@ pub fn plan_compaction_during<K: Clone>(
     policy: &CompactionPolicy,
     get_busy_lsn: impl Fn(&K) -> Option<u64>,
 ) -> Vec<CompactionTask<K>> {
-    let sparse_objects = select_sparse_objects(volumes, policy);
+    let shared_extents = SharedExtents::count_references(volumes);
+    let sparse_objects = select_sparse_objects(volumes, &shared_extents, policy);
     let mut candidates = Vec::new();
     for (position, volume) in volumes.iter().enumerate() {
         let layers = volume.manifest.get_layers();
         let busy_count = get_busy_lsn(&volume.key)
             .map_or(0, |lsn| layers.partition_point(|layer| layer.first_lsn <= lsn));
         let idle_layers = &layers[busy_count..];
+        let mergeable_layers =
+            &layers[busy_count.max(shared_extents.count_shared_layers(layers))..];
         let garbage_merge = (busy_count == 0)
             .then(|| {
-                select_garbage_merge(layers, &volume.retention, policy)
-                    .or_else(|| select_settled_merge(layers, &volume.retention, policy))
+                select_garbage_merge(mergeable_layers, &volume.retention, policy)
+                    .or_else(|| select_settled_merge(mergeable_layers, &volume.retention, policy))
             })
             .flatten();
-        let merge = garbage_merge.or_else(|| select_tier_merge(idle_layers, policy));
+        let merge = garbage_merge.or_else(|| select_tier_merge(mergeable_layers, policy));
         let action = match merge {
             Some(range) => Some(TaskAction::Merge {
-                layers: idle_layers[range].to_vec(),
+                layers: mergeable_layers[range].to_vec(),
                 retention: volume.retention.clone(),
             }),
             None => select_relocation(idle_layers, &sparse_objects),
@@ -152,7 +156,14 @@ fn estimate_inner_garbage(layer: &Layer, retention: &Retention) -> f64 {
         count_records(retention.get_record_floor()),
         count_records(statistics.record_floor),
     );
-    statistics.history_bytes as f64 * expired_share
+    // The newest versions of such a layer may be the ones that do not count.
+    let hidden_bytes = match layer.source {
+        LayerSource::InheritedPrefix => layer.page_size.as_usize() as f64,
+        _ => 0.0,
+    };
+    let below_floor_share = if layer.is_inherited() { 1.0 } else { below_floor_share };
+    hidden_bytes
+        + statistics.history_bytes as f64 * expired_share
         + statistics.record_bytes as f64 * below_floor_share
 }
 
@@ -309,10 +320,11 @@ fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Rang
 /// Selects the objects with the lowest share of referenced bytes, until the rest are dense enough.
 fn select_sparse_objects<K>(
     volumes: &[VolumeState<K>],
+    shared_extents: &SharedExtents,
     policy: &CompactionPolicy,
 ) -> BTreeSet<ObjectId> {
     let mut objects = BTreeMap::<ObjectId, (u64, u64)>::new();
-    for extent in volumes.iter().flat_map(|volume| volume.manifest.iter_extents()) {
+    for extent in shared_extents.iter_distinct_extents(volumes) {
         objects.entry(extent.object).or_insert((0, extent.object_length)).0 += extent.length;
     }
     let live_bytes: u64 = objects.values().map(|(live, _)| live).sum();
@@ -323,8 +335,11 @@ fn select_sparse_objects<K>(
     let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead)| dead).sum();
     // Unreferenced bytes may use the space that garbage inside layers leaves. Garbage above its
     // own limit is about to be merged, and relocating it first would copy it twice.
-    let garbage: f64 =
-        volumes.iter().map(|v| estimate_garbage(v.manifest.get_layers(), &v.retention)).sum();
+    let estimate_volume_garbage = |volume: &VolumeState<K>| {
+        let layers = volume.manifest.get_layers();
+        estimate_garbage(&layers[shared_extents.count_shared_layers(layers)..], &volume.retention)
+    };
+    let garbage: f64 = volumes.iter().map(estimate_volume_garbage).sum();
     let needed_bytes =
         live_bytes as f64 - garbage.min(live_bytes as f64 * policy.max_garbage_ratio);
     let total_limit = (needed_bytes * policy.max_space_amplification)

@@ -3,16 +3,16 @@
 use lazypage_core::{
     Digest, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
-    wire::{
-        AdminReply, DeletedVolume, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef,
-    },
+    wire::{AdminReply, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
 };
+use lazypage_shard::ForkRequest;
 
 use super::{
     Context,
     exchange::send_outcomes,
     write::{Intent, Writer},
 };
+use crate::names::{claim_name, list_deleted_volumes};
 
 /// Commits in one reply to `Log`.
 const MAX_LOG_LENGTH: u32 = 10_000;
@@ -25,7 +25,24 @@ pub async fn run_admin_operation(
 ) -> Result<()> {
     use VolumeAdminOperation::*;
     let shard = context.shard;
+    if matches!(operation, Create { .. }) {
+        claim_name(context.node, shard, &volume.name).await?;
+    }
     let volume_id = match operation {
+        Fork { ref name, id, lsn } => {
+            let (parent_id, device) =
+                (context.resolve_linearizably(volume).await?, &context.claims.device);
+            let request =
+                ForkRequest { parent_id, lsn, id, name, device, lease_id: rand::random() };
+            shard.fork_volume(request, claim_name(context.node, shard, name)).await?;
+            tracing::info!(volume = volume.name, fork = name, %id, device, "forked a volume");
+            id
+        }
+        ListForks => {
+            let id = find_stored_volume(context, volume).await?;
+            let forks = id.map_or(Ok(Vec::new()), |id| shard.list_forks(id))?;
+            return context.sink.send_frame(&Frame::Admin(AdminReply::Volumes(forks))).await;
+        }
         Create { id, page_size, is_importing: true, is_restore: true } => {
             shard.create_volume_for_restore(&volume.name, id, page_size).await?;
             id
@@ -38,7 +55,7 @@ pub async fn run_admin_operation(
         Purge => return purge_volume(context, volume).await,
         Undelete { transaction_id } => undelete_volume(context, volume, transaction_id).await?,
         ListDeleted => {
-            let volumes = list_deleted_volumes(context, &volume.name).await?;
+            let volumes = list_deleted_volumes(context.node, shard, &volume.name).await?;
             return context
                 .sink
                 .send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes)))
@@ -47,9 +64,14 @@ pub async fn run_admin_operation(
         _ => context.resolve_linearizably(volume).await?,
     };
     let reply = match operation {
-        Create { .. } | Info | Delete { .. } | Undelete { .. } | Purge | ListDeleted => {
-            describe_volume(context, volume_id)?
-        }
+        Create { .. }
+        | Info
+        | Delete { .. }
+        | Undelete { .. }
+        | Purge
+        | ListDeleted
+        | Fork { .. }
+        | ListForks => describe_volume(context, volume_id)?,
         Log { until, limit } => {
             AdminReply::Log(shard.list_commits(volume_id, until, limit.min(MAX_LOG_LENGTH)).await?)
         }
@@ -102,13 +124,6 @@ fn require_id(volume: &VolumeRef) -> Result<VolumeId> {
         .ok_or_else(|| error!(InvalidArgument, "the request lacks the id of {:?}", volume.name))
 }
 
-async fn list_deleted_volumes(context: &Context<'_>, name: &str) -> Result<Vec<DeletedVolume>> {
-    context.shard.read_barrier().await?;
-    let mut volumes = context.shard.list_deleted_volumes()?;
-    volumes.retain(|volume| volume.info.name == name);
-    Ok(volumes)
-}
-
 /// Returns the id of `volume` if a volume with that name has it, deleted or not. The token covers
 /// only the name.
 async fn find_stored_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<Option<VolumeId>> {
@@ -138,7 +153,8 @@ async fn undelete_volume(
     let Some(id) = find_stored_volume(context, volume).await? else {
         bail!(VolumeNotFound, "no deleted volume {:?} has that id", volume.name);
     };
-    context.shard.undelete_volume(id, transaction_id).await?;
+    let claim = claim_name(context.node, context.shard, &volume.name);
+    context.shard.undelete_claimed_volume(id, transaction_id, claim).await?;
     tracing::warn!(volume = volume.name, %id, device = context.claims.device, "undeleted a volume");
     Ok(id)
 }

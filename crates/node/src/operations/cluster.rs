@@ -91,17 +91,21 @@ pub async fn run_cluster_operation(
             revocations::import_revocations(node).await.map(drop)
         }
         ClusterOperation::RevokeDevice { device, .. } => store_revocation_state(node, device).await,
+        ClusterOperation::Rebuild(options) if !options.is_dry_run => {
+            crate::names::repair_all_shards(node).await
+        }
         _ => Ok(()),
     }
 }
 
-/// Probes object storage, follows its owner, throttles compaction and prunes the disk cache, until
-/// it is dropped.
+/// Probes object storage, follows its owner, throttles compaction, repairs the names of forks and prunes
+/// the disk cache, until it is dropped.
 pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
     tokio::join!(
         run_ownership_monitor(node, location),
         follow_revocations(node),
         throttle_compaction(node),
+        crate::names::run_name_repair(node),
         lazypage_shard::run_cache_pruning(&node.layer_store, || node.topology.list_shards())
     );
 }

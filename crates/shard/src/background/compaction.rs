@@ -8,8 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lazypage_core::{Lsn, Result, UploadPriority, VolumeId};
 use lazypage_layers::{
-    CompactionPolicy, CompactionTask, LayerError, Retention, VolumeState, plan_compaction,
-    plan_compaction_during,
+    CompactionPolicy, CompactionTask, LayerError, Retention, VolumeState, plan_compaction_during,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -193,8 +192,19 @@ impl Shard {
         let planned = loop {
             let plan_guard = state.plan_lock.lock().await;
             if !state.busy_lsns.lock().contains_key(&volume_id) {
-                let volume = describe_volume(self.lock_state().get_volume(volume_id)?);
-                let task = (plan_compaction(&[volume], &policy).pop())
+                let volumes = {
+                    let state = self.lock_state();
+                    let volume = state.get_volume(volume_id)?;
+                    match volume.fork_origin {
+                        // The other volumes show which of its layers are shared.
+                        Some(_) => {
+                            state.iter_volumes().map(|other| describe_volume(other)).collect()
+                        }
+                        None => vec![describe_volume(volume)],
+                    }
+                };
+                let get_busy_lsn = |id: &VolumeId| (*id != volume_id).then_some(Lsn::MAX);
+                let task = (plan_compaction_during(&volumes, &policy, get_busy_lsn).pop())
                     .filter(|task| task.get_first_lsn() < lsn_limit && task.may_drop_garbage());
                 break task.map(|task| (BusyVolume::mark_inputs(self, &task), task));
             }

@@ -173,7 +173,7 @@ impl Shard {
     }
 
     /// Flushes all tails but those of damaged volumes, which the flush loop reports.
-    pub(super) async fn flush_intact_tails(&self) -> Result<()> {
+    pub(crate) async fn flush_intact_tails(&self) -> Result<()> {
         match self.flush_tails(u64::MAX).await {
             Err(error) if error.kind == ErrorKind::Corrupt => Ok(()),
             result => result,

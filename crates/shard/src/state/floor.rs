@@ -26,6 +26,10 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
+    pub fn starting_at(lsn: Lsn) -> Self {
+        Self { lsn, steps: VecDeque::new() }
+    }
+
     pub fn get_lsn(&self) -> Lsn {
         self.lsn
     }

@@ -5,6 +5,8 @@
 
 mod devices;
 mod floor;
+mod forks;
+mod names;
 mod periodic;
 mod released;
 mod retention;
@@ -16,6 +18,7 @@ mod values;
 pub(crate) mod version1;
 mod volume;
 
+pub use names::Delegation;
 pub(crate) use slots::select_first_slot;
 pub(crate) use tail::TailPage;
 
@@ -83,6 +86,8 @@ pub(crate) struct ShardHeader {
     adopted_ids: BTreeSet<VolumeId>,
     /// The digests of the names of deleted volumes that had a commit. An import to one is a restore.
     deleted_names: DeletedNames,
+    #[serde(with = "lazypage_core::format::Required::<96>")]
+    pub name_directory: names::NameDirectory,
 }
 
 impl ShardHeader {
@@ -251,6 +256,9 @@ impl ShardState {
             (Some(id), Some(expected_id)) => {
                 bail!(VolumeRecreated, "volume {name:?} now has the id {id}, not {expected_id}")
             }
+            (None, _) if self.get_delegation(name).holder.is_some() => {
+                bail!(Unavailable, "the name {name:?} was delegated to another shard meanwhile")
+            }
             (None, _) => bail!(VolumeNotFound, "no volume is named {name:?}"),
         }
     }
@@ -341,6 +349,17 @@ impl ShardState {
             Operation::AdoptDeletedNames(names) => {
                 self.header.deleted_names.insert_older_ids(names)
             }
+            Operation::ForkVolume(fork) => self.fork_volume(*fork)?,
+            Operation::Fenced(fence, transaction_id, id, operation) => {
+                if self.find_admin_result(transaction_id).is_none() {
+                    self.check_name_fence(fence)?;
+                }
+                self.apply_once(transaction_id, |state| {
+                    state.apply_to_volume(id, operation).map(drop)
+                })?;
+            }
+            Operation::RaiseNameFence => self.header.name_directory.fence += 1,
+            Operation::SetDelegation(name, delegation) => self.set_delegation(name, delegation)?,
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation, report } => {
                 self.header.rebuild_report = Some(report);
@@ -483,7 +502,7 @@ impl ShardState {
         self.header.purge_watermark = self.header.purge_watermark.max(newest_object);
     }
 
-    fn check_name_is_free(&self, name: &str) -> Result<()> {
+    fn check_name_is_unused(&self, name: &str) -> Result<()> {
         match self.indexes.names.get(name) {
             Some(id) => bail!(VolumeExists, "volume {name:?} already exists, with the id {id}"),
             None => Ok(()),
@@ -565,7 +584,7 @@ impl ShardState {
             bail!(InvalidArgument, "generation {source_generation} is already subject to sweeps");
         }
         if volume.is_named() {
-            self.check_name_is_free(&volume.name)?;
+            self.check_name_is_unused(&volume.name)?;
         } else {
             self.header.record_deleted_name(&volume);
         }

@@ -107,6 +107,12 @@ impl Retention {
         Self { last_hourly_ms: now_ms, ..Self::default() }
     }
 
+    /// Returns the retention of a volume that has no snapshot or record before `lsn`.
+    pub fn starting_at(lsn: Lsn, now_ms: u64) -> Self {
+        let floor = Floor::starting_at(lsn);
+        Self { snapshot_floor: floor.clone(), record_floor: floor, ..Self::new(now_ms) }
+    }
+
     /// Returns the LSN from which every snapshot is retained.
     pub fn get_snapshot_floor(&self) -> Lsn {
         self.snapshot_floor.get_lsn()

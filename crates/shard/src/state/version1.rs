@@ -196,6 +196,7 @@ impl From<RebuildReport> for crate::RebuildReport {
 impl From<ShardHeader> for super::ShardHeader {
     fn from(header: ShardHeader) -> Self {
         Self {
+            name_directory: Default::default(),
             deleted_names: Default::default(),
             adopted_ids: Default::default(),
             time: header.time,

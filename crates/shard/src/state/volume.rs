@@ -71,6 +71,10 @@ pub(crate) struct Volume {
     pub key_catalog: KeyCatalog,
     /// See [`VolumeInfo::first_undated_lsn`].
     pub first_undated_lsn: Option<Lsn>,
+    #[serde(with = "lazypage_core::format::Required::<88>")]
+    pub fork_origin: Option<Box<super::forks::ForkOrigin>>,
+    /// The id that the volume had when it was first forked. A rebuild does not change it.
+    pub ancestor_id: Option<VolumeId>,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -127,6 +131,8 @@ impl Volume {
             minimum_user_version: self.head.minimum_user_version,
             first_undated_lsn: self.first_undated_lsn,
             retention_ms: self.retention.get_periodic_snapshots().get_volume_retention_ms(),
+            forked_from: (self.fork_origin.as_ref())
+                .map(|origin| (origin.parent_name.clone(), origin.snapshot.lsn)),
         }
     }
 
@@ -152,6 +158,10 @@ impl Volume {
             (head.id, head.page_count)
         } else if lsn == 0 {
             (SnapshotId::create_initial(head.volume_id), 0)
+        } else if let Some(origin) =
+            self.fork_origin.as_ref().filter(|origin| origin.snapshot.lsn == lsn)
+        {
+            (origin.snapshot, origin.page_count)
         } else {
             let in_tail = self.tail.iter_commits(lsn - 1, lsn).next();
             let in_tail = in_tail.map(|(_, commit)| (commit.id, commit.page_count));

@@ -5,6 +5,7 @@ mod collection;
 mod deletion;
 mod devices;
 mod failed_puts;
+mod forks;
 mod keys;
 mod ownership;
 mod random_faults;

@@ -21,7 +21,7 @@ pub struct Scenario {
     pub rng: StdRng,
     pub models: Vec<VolumeModel>,
     /// The volume index, id and LSN of each acknowledged lease that was not released.
-    leases: Vec<(usize, LeaseId, Lsn)>,
+    pub leases: Vec<(usize, LeaseId, Lsn)>,
     leased_read_count: usize,
     expired_read_count: usize,
 }

@@ -115,6 +115,13 @@ impl VolumeModel {
         model
     }
 
+    /// Returns the model of the fork `number`, whose first snapshot is `first_id`.
+    pub fn create_fork(&self, number: u8, first_id: SnapshotId) -> Self {
+        let mut snapshots = self.snapshots[..=first_id.lsn as usize].to_vec();
+        snapshots[first_id.lsn as usize].id = first_id;
+        Self { snapshots, ..Self::new(number) }
+    }
+
     pub fn get_head(&self) -> &ModelSnapshot {
         self.snapshots.last().unwrap()
     }

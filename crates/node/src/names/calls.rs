@@ -1,0 +1,131 @@
+//! The requests about names that one shard's leader sends to another's. No device can send one.
+//!
+//! Each is idempotent. The reply is one encoded result, or no message if the receiver does not lead.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use lazypage_core::{
+    Result, VolumeId, error,
+    format::{Input, encode_value},
+    wire::DeletedVolume,
+};
+use lazypage_shard::{Delegation, Shard};
+use lazypage_transport::server::FrameSink;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{delegate_name, repair};
+use crate::{node::Node, routing::encode_name_request};
+
+/// Includes the wait for a leader, and that leader's own call to a third shard.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A request to the leader of a shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NameRequest {
+    /// To the home shard. Replies `delegation`.
+    ReadDelegation(String),
+    /// To the home shard. Fails with `VolumeExists` if a volume of another shard has the name.
+    Delegate { name: String, holder: u32 },
+    /// Tells the home shard that `shard_id` has forks of `names`. Replies `holders`.
+    Register { shard_id: u32, names: Vec<String> },
+    /// Replies `fork_names` and `deleted_volumes` for one name.
+    ListVolumes(String),
+    /// Replies `fork_names` for these names.
+    ListForkNames(Vec<String>),
+    /// Raises the name fence, and then acts like `ListForkNames`.
+    Release(Vec<String>),
+    /// Registers the shard's forks now.
+    Repair,
+}
+
+/// The fields that its [`NameRequest`] does not mention are empty.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct NameReply {
+    pub delegation: Delegation,
+    /// In the order of the request's names.
+    pub holders: Vec<Option<u32>>,
+    /// See [`Shard::list_fork_names`].
+    pub fork_names: BTreeMap<String, Option<VolumeId>>,
+    pub deleted_volumes: Vec<DeletedVolume>,
+}
+
+fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
+    let shard = node.topology.get_shard(shard_id)?;
+    (shard.get_status().is_serving && !shard.is_unverified()).then_some(shard)
+}
+
+/// Has the leader of `shard_id` run `request`.
+pub fn call_shard(
+    node: &Node,
+    shard_id: u32,
+    request: NameRequest,
+) -> BoxFuture<'_, Result<NameReply>> {
+    let call = async move {
+        loop {
+            if let Some(shard) = find_led_shard(node, shard_id) {
+                return run_request(node, &shard, request).await;
+            }
+            node.topology.refresh_leader_hint(shard_id);
+            for leader in node.topology.list_leader_candidates(shard_id) {
+                let message = encode_name_request(shard_id, request.clone());
+                if leader.id != node.id
+                    && let Ok(mut replies) = node.forwarder.forward_message(&leader, 0, message)
+                    && let Some(Ok(reply)) = replies.next().await
+                {
+                    return Input::Message.decode_value(&reply).map_err(|cause| {
+                        error!(Internal, "cannot decode the reply of {}: {cause}", leader.name)
+                    })?;
+                }
+            }
+            sleep(LEADER_POLL_INTERVAL).await;
+        }
+    };
+    let describe_timeout = move |_| error!(Unavailable, "no leader of shard {shard_id} answered");
+    timeout(CALL_TIMEOUT, call).map(move |result| result.map_err(describe_timeout)?).boxed()
+}
+
+/// Serves a request of another node.
+pub async fn serve_name_request(
+    node: &Node,
+    shard_id: u32,
+    request: NameRequest,
+    sink: &FrameSink,
+) {
+    if let Some(shard) = find_led_shard(node, shard_id) {
+        let result = run_request(node, &shard, request).await;
+        _ = sink.send_encoded(encode_value(&result).into()).await;
+    }
+}
+
+async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result<NameReply> {
+    let select_fork_names = |names: &[String]| {
+        let mut fork_names = shard.list_fork_names();
+        names.iter().filter_map(|name| fork_names.remove_entry(name)).collect()
+    };
+    shard.read_barrier().await?;
+    let mut reply = NameReply::default();
+    match request {
+        NameRequest::ReadDelegation(name) => reply.delegation = shard.get_delegation(&name),
+        NameRequest::Delegate { name, holder } => {
+            delegate_name(node, shard, &name, Some(holder)).await?;
+        }
+        NameRequest::Register { shard_id, names } => {
+            reply.holders = repair::register_names(shard, shard_id, &names).await?;
+        }
+        NameRequest::ListVolumes(name) => {
+            reply.deleted_volumes = shard.list_deleted_volumes()?;
+            reply.deleted_volumes.retain(|volume| volume.info.name == name);
+            reply.fork_names = select_fork_names(&[name]);
+        }
+        NameRequest::ListForkNames(names) => reply.fork_names = select_fork_names(&names),
+        NameRequest::Release(names) => {
+            shard.raise_name_fence().await?;
+            reply.fork_names = select_fork_names(&names);
+        }
+        NameRequest::Repair => repair::register_forks(node, shard).await?,
+    }
+    Ok(reply)
+}

@@ -1,0 +1,133 @@
+//! Makes the delegations agree with the forks that exist.
+//!
+//! A rebuild starts without delegations, and a forced shard may have lost some. Both recover each
+//! shard to another instant, so two volumes can then have one name. One of them was deleted, or
+//! created, within the lost interval. The home shard decides, and the other is deleted recoverably.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use lazypage_core::{ErrorKind, Result, TransactionId, wire::VolumeRef};
+use lazypage_shard::Shard;
+
+use super::{NameRequest, call_shard, claim_name, find_home_shard};
+use crate::node::Node;
+
+const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
+const NAMES_PER_REQUEST: usize = 1000;
+
+/// Repairs the shards that this node leads, until it is dropped. Without forks it sends nothing.
+pub async fn run_name_repair(node: &Node) {
+    loop {
+        tokio::time::sleep(REPAIR_INTERVAL).await;
+        let shards = node.topology.list_shards();
+        let shards =
+            shards.iter().filter(|shard| shard.get_status().is_serving && !shard.is_unverified());
+        let repair_shard = async |shard: &Shard| {
+            let result = register_forks(node, shard).await;
+            if let Err(error) = result.and(remove_unused_delegations(node, shard).await) {
+                tracing::debug!(shard = shard.get_id(), %error, "cannot repair the names of forks");
+            }
+        };
+        join_all(shards.map(repair_shard)).await;
+    }
+}
+
+/// Returns once every fork can be found by its name.
+pub async fn repair_all_shards(node: &Node) -> Result<()> {
+    for shard_id in 0..node.topology.get_shard_count() {
+        call_shard(node, shard_id, NameRequest::Repair).await?;
+    }
+    Ok(())
+}
+
+/// Tells the home shards of the forks of `shard` where those are.
+pub(super) async fn register_forks(node: &Node, shard: &Shard) -> Result<()> {
+    let (shard_id, fork_names) = (shard.get_id(), shard.list_fork_names());
+    let mut names_by_home = BTreeMap::<u32, Vec<String>>::new();
+    for name in fork_names.keys() {
+        names_by_home.entry(find_home_shard(node, name)).or_default().push(name.clone());
+    }
+    names_by_home.remove(&shard_id);
+    let register_batch = async |home_id, names: &[String]| {
+        let request = NameRequest::Register { shard_id, names: names.to_vec() };
+        for (name, holder) in names.iter().zip(call_shard(node, home_id, request).await?.holders) {
+            if fork_names[name].is_some() && holder != Some(shard_id) {
+                reclaim_name(node, shard, name).await?;
+            }
+        }
+        Ok(())
+    };
+    let mut calls = Vec::new();
+    for (&home_id, names) in &names_by_home {
+        calls.extend(names.chunks(NAMES_PER_REQUEST).map(|names| register_batch(home_id, names)));
+    }
+    join_all(calls).await.into_iter().collect()
+}
+
+/// On the home shard, records that `shard_id` has forks of `names`, and returns their holders.
+pub(super) async fn register_names(
+    home: &Shard,
+    shard_id: u32,
+    names: &[String],
+) -> Result<Vec<Option<u32>>> {
+    let mut holders = Vec::new();
+    for name in names {
+        let mut delegation = home.get_delegation(name);
+        holders.push(delegation.holder);
+        if delegation.shard_ids.insert(shard_id) {
+            home.set_delegation(name, delegation).await?;
+        }
+    }
+    Ok(holders)
+}
+
+/// Claims the name of a fork, or deletes the fork if another volume has that name.
+async fn reclaim_name(node: &Node, shard: &Shard, name: &str) -> Result<()> {
+    // While the fence stays, no home shard has taken the name back in the regular way.
+    let fence = shard.get_name_fence();
+    let Ok(head) = shard.resolve_volume(&VolumeRef { name: name.to_owned(), id: None }) else {
+        return Ok(());
+    };
+    match claim_name(node, shard, name).await {
+        Err(error) if error.kind == ErrorKind::VolumeExists => {
+            let id = head.snapshot.volume_id;
+            shard.delete_namesake(id, TransactionId(rand::random()), fence).await?;
+            tracing::warn!(volume = name, %id, "deleted a fork, since a recovery gave its name to two volumes");
+            Ok(())
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Removes from the delegations of `home` each shard that has purged its forks of that name.
+async fn remove_unused_delegations(node: &Node, home: &Shard) -> Result<()> {
+    let mut names_by_shard = BTreeMap::<u32, Vec<String>>::new();
+    for (name, delegation) in home.list_delegations() {
+        for shard_id in delegation.shard_ids {
+            names_by_shard.entry(shard_id).or_default().push(name.clone());
+        }
+    }
+    for (shard_id, names) in names_by_shard {
+        for names in names.chunks(NAMES_PER_REQUEST) {
+            let request = NameRequest::ListForkNames(names.to_vec());
+            let used_names = call_shard(node, shard_id, request).await?.fork_names;
+            let unused_names = names.iter().filter(|name| !used_names.contains_key(*name));
+            let delegations: BTreeMap<_, _> =
+                unused_names.map(|name| (name.clone(), home.get_delegation(name))).collect();
+            if delegations.is_empty() {
+                continue;
+            }
+            let request = NameRequest::Release(delegations.keys().cloned().collect());
+            let used_names = call_shard(node, shard_id, request).await?.fork_names;
+            for (name, mut delegation) in delegations {
+                if !used_names.contains_key(&name) {
+                    delegation.shard_ids.remove(&shard_id);
+                    delegation.holder.take_if(|holder| *holder == shard_id);
+                    home.set_delegation(&name, delegation).await?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
