@@ -155,6 +155,8 @@ def run_workload(
             *["--work-dir", directory / "work"],
             *["--config", directory / "cluster/client.toml", "--report", directory / "report.json"],
         ]
+        if options.check_history and has_pause:
+            simulator_command += ["--history", directory / "history"]
         simulator = None
         try:
             subprocess.run(
@@ -251,6 +253,7 @@ def main() -> int:
     parser.add_argument(
         "--base-port", help="the first of the cluster's five ports (default: free ports)"
     )
+    parser.add_argument("--check-history", action="store_true", help="checks each trial's history")
     options = parser.parse_args()
     load_factor = options.load_factor or calibrate_load(options)
     ratio = min(run_trial(options, load_factor, has_conflicts) for has_conflicts in (True, False))

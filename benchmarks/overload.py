@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
 """Measures goodput and latency under overload, on nodes that have one core each.
 
-Usage: overload.py [OPTION...] volume|neighbors|wakes
+Usage: overload.py [OPTION...] volume|neighbors|wakes|largest
 
 volume     One volume's goodput at several multiples of its capacity, with --writers devices.
 neighbors  The p99 of 20 other volumes of that node: alone, and beside such a volume.
 wakes      The completed wakes per second in a burst, and the time until the p99 is normal again.
+largest    The groups of the largest database of workloads/national.toml, alone, on three nodes.
 
-Each scenario first runs the loads of --loads, as multiples of --capacity. The highest goodput of
-those is the capacity. Then it offers three times that. It needs Linux. The nodes and stores use
-the first cores of this process's affinity, and the devices the others.
+Each scenario but the last first runs the loads of --loads, as multiples of --capacity. The highest
+goodput of those is the capacity. Then it offers three times that. It needs Linux. The nodes and
+stores use the first cores of this process's affinity, and the devices the others.
 """
 
 import argparse
@@ -37,6 +38,8 @@ ROWS_PER_CUSTOMER = 4000
 # The writers connect in the first seconds. Goodput is measured afterwards.
 CONNECTIONS_PER_S = 200
 SETTLING_S = 8
+# The load starts this long after the phase `gc`.
+START_DELAY_S = 0.5
 BURST_START_S = 12
 BASE_LOAD = 0.7
 RECOVERY_S = 25
@@ -106,9 +109,19 @@ def format_wakes(name: str, rate: float, start_s: int, end_s: int) -> str:
     return format_devices(name, "customers", "bad", count=count, first_wake_s=times, **fields)
 
 
+def set_affinity(process_id: int, cores: set[int]) -> None:
+    """Confines all threads and descendants of `process_id` to `cores`."""
+    for task in Path(f"/proc/{process_id}/task").glob("*"):
+        # A thread or a SQL worker may exit meanwhile.
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            os.sched_setaffinity(int(task.name), cores)
+            for child_id in (task / "children").read_text().split():
+                set_affinity(int(child_id), cores)
+
+
 @contextlib.contextmanager
-def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Path]:
-    """Starts nodes and stores, each pair on one core, and yields the client configuration."""
+def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[dict[int, int]]:
+    """Starts nodes and stores. Yields the core of each process id, which the load confines it to."""
     command = [str(options.binaries / "lazypage"), "cluster"]
     flags = ["--data-dir", str(directory / "cluster")]
     cores = sorted(os.sched_getaffinity(0))
@@ -118,13 +131,13 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Path
     try:
         subprocess.run([*start_command, *sizes], check=True, stdout=subprocess.DEVNULL)
         status = json.loads(subprocess.check_output([*command, "status", "--json", *flags]))
-        for process in status["processes"]:
-            core = cores[int("".join(filter(str.isdigit, process["name"]))) - 1]
-            for task in Path(f"/proc/{process['pid']}/task").iterdir():
-                children = (task / "children").read_text().split()
-                for task_id in [task.name, *children]:
-                    os.sched_setaffinity(int(task_id), {core})
-        yield directory / "cluster/client.toml"
+        server_cores = {
+            process["pid"]: cores[int("".join(filter(str.isdigit, process["name"]))) - 1]
+            for process in status["processes"]
+        }
+        for process_id in server_cores:
+            set_affinity(process_id, set(cores))
+        yield server_cores
     finally:
         subprocess.run([*command, "down", *flags], check=False, capture_output=True)
 
@@ -142,7 +155,9 @@ def read_counters(directory: Path) -> list[float]:
     ]
 
 
-def run_simulator(command: list[Any], directory: Path, window: range) -> str:
+def run_simulator(
+    command: list[Any], directory: Path, server_cores: dict[int, int], window: range, duration_s: int
+) -> str:
     """Runs `command`, and describes the work of the nodes in the seconds `window` of its load."""
     with subprocess.Popen(
         command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
@@ -150,10 +165,15 @@ def run_simulator(command: list[Any], directory: Path, window: range) -> str:
         assert simulator.stderr
         # The load follows the phase `gc`.
         log = "".join(itertools.takewhile(lambda line: line[:3] != "gc:", simulator.stderr))
+        for process_id, core in server_cores.items():
+            set_affinity(process_id, {core})
         time.sleep(window.start)
         initial_values = read_counters(directory)
         time.sleep(len(window))
         values = zip(NODE_COUNTERS, initial_values, read_counters(directory), strict=True)
+        time.sleep(duration_s - window.stop + START_DELAY_S)
+        for process_id in server_cores:
+            set_affinity(process_id, os.sched_getaffinity(0))
         log += simulator.stderr.read()
     if simulator.returncode:
         raise RuntimeError(f"lazypage-sim exited with {simulator.returncode}:\n{log[-2000:]}")
@@ -168,17 +188,21 @@ def run_workload(
         workload_path, report_path = directory / "workload.toml", directory / "report.json"
         workload_path.write_text(f"{HEADER}duration_s = {duration_s}\ndrain_s = 1\n{tables}")
         device_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[options.nodes :]))
-        with start_cluster(options, directory) as config_path:
+        with start_cluster(options, directory) as server_cores:
             command = ["taskset", "--cpu-list", device_cores, options.binaries / "lazypage-sim"]
             command += ["run", workload_path, "--mode", "checked", "--skip-integrity-check"]
-            command += ["--config", config_path, "--work-dir", directory / "work"]
+            command += ["--config", directory / "cluster/client.toml"]
+            command += ["--work-dir", directory / "work"]
             command += ["--report", report_path, "--on-disk-percent", "0", "--overload-test"]
             command += ["--history", directory / "history"] if options.check_history else []
-
-            node_rates = run_simulator(command, directory / "cluster", window)
+            command += ["--cache-dir", options.cache_dir] if options.cache_dir else []
+            node_rates = run_simulator(
+                command, directory / "cluster", server_cores, window, duration_s
+            )
         report: Report = json.loads(report_path.read_text())
     lag_ms = report["simulator"]["scheduling_lag_ms"]["p99"]
     print(f"Per second: {node_rates}. The simulator's lag is {lag_ms:.0f} ms.")
+    print("Phases, s:", ", ".join(f"{name} {seconds:.0f}" for name, seconds in report["phases_s"]))
     if options.report_log:
         with options.report_log.open("a") as log:
             print(json.dumps(report), file=log)
@@ -197,12 +221,13 @@ def measure_volume(options: argparse.Namespace, rate: float, other_tables: str =
     )
     report["goodput"] = compute_rate(report["commits_by_second"], start_s, end_s)
     writers = [report["groups"][f"{link}_writers"] for link in ["bad", "lte"]]
-    worst_ratio = min(group["min_device_completion_ratio"] for group in writers)
+    stalls_s = [report["total"]["device_stall_ms"][name] / 1000 for name in ["p50", "p99", "max"]]
     print(
         f"{rate:.0f} writes/s offered: {report['goodput']:.0f} commits/s,",
         f"{report['total']['conflict_rate']:.0%} conflicts. Completed on the bad link and on LTE:",
         *(f"{group['write_completion_ratio']:.0%}" for group in writers),
-        f"and by the worst device: {worst_ratio:.0%}",
+        "A device's longest wait for a commit (p50, p99, max):",
+        *(f"{stall_s:.1f} s" for stall_s in stalls_s),
         flush=True,
     )
     return report
@@ -246,19 +271,39 @@ def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
             )
 
 
+def measure_largest(options: argparse.Namespace) -> None:
+    """Runs national.toml without its small databases. The servers may use every core."""
+    header, *tables = re.split(r"(?m)^(?=\[\[)", (ROOT / "workloads/national.toml").read_text())
+    header = header.replace('["enterprise.toml"]', f'["{ROOT}/workloads/enterprise.toml"]')
+    with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
+        workload_path, report_path = Path(directory_name, "a.toml"), Path(directory_name, "report")
+        workload_path.write_text(header + "".join(text for text in tables if '"largest"' in text))
+        command = [options.binaries / "lazypage-sim", "run", workload_path, "--mode", "checked"]
+        command += ["--skip-integrity-check", "--report", report_path]
+        command += ["--history", Path(directory_name, "history")] if options.check_history else []
+        command += ["--cache-dir", options.cache_dir] if options.cache_dir else []
+        subprocess.run(command, check=False)
+        report = json.loads(report_path.read_text())
+    print(
+        f"{compute_rate(report['commits_by_second'], 10, 200):.0f} commits/s,",
+        f"{report['unresolved_write_count']} unresolved, {report['violation_count']} violations",
+    )
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("scenario", choices=["volume", "neighbors", "wakes"])
+    parser.add_argument("scenario", choices=["volume", "neighbors", "wakes", "largest"])
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
-    parser.add_argument("--capacity", type=float, required=True, help="an estimate, per second")
+    parser.add_argument("--capacity", type=float, default=500, help="an estimate, per second")
     parser.add_argument("--loads", type=float, nargs="*", default=[0.8, 1.0, 1.25])
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--writers", type=int, default=900)
     parser.add_argument("--step", default="contended_update", help="what each writer runs")
     parser.add_argument("--databases", type=int, default=300, help="of the scenario `wakes`")
     parser.add_argument("--duration-s", type=int, default=30, help="of each measured interval")
+    parser.add_argument("--cache-dir", type=Path, help="keeps large databases for later runs")
     parser.add_argument("--check-history", action="store_true")
     parser.add_argument("--report-log", type=Path, help="receives each report, as a line of JSON")
     return parser.parse_args()
@@ -266,6 +311,9 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
+    if options.scenario == "largest":
+        measure_largest(options)
+        return
 
     def measure_goodput(rate: float, capacity: float) -> float:
         if options.scenario == "wakes":

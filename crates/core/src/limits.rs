@@ -1,5 +1,7 @@
 //! Stated limits. Input above one is refused with `LimitExceeded`.
 
+use std::time::Duration;
+
 use crate::{Result, bail};
 
 const MIB: usize = 1 << 20;
@@ -39,6 +41,14 @@ pub const MAX_PAGE_SET_BLOCKS: u64 = MAX_HELD_PAGES + 65_536;
 pub const MAX_RELEASED_LEASES: usize = 256;
 /// Bytes of a volume, snapshot or device name.
 pub const MAX_NAME_BYTES: usize = 255;
+
+/// Returns how many of the `write_count` writes of a deferred request its retry after `delay` has.
+/// Smaller requests shorten a busy volume's queue, so that it reaches every device within seconds.
+pub fn compute_retry_write_count(write_count: usize, delay: Duration) -> usize {
+    const TARGET_DELAY: Duration = Duration::from_millis(2500);
+    let share = TARGET_DELAY.div_duration_f64(delay.max(TARGET_DELAY));
+    ((write_count as f64 * share) as usize).max(1)
+}
 
 /// Refuses `actual` if it is above `limit`. `quantity` names it in the message.
 pub fn check_limit<T: PartialOrd + std::fmt::Display>(

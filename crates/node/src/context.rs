@@ -2,12 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::{BoxFuture, Either};
 use lazypage_core::{Access, Digest, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
 use lazypage_layers::{take_read_progress, track_read_progress};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 
-use crate::{memory::Reservation, node::Node};
+use crate::{admission::ScheduledRequest, memory::Reservation, node::Node};
 
 /// Well below the time after which a device hedges an unanswered request.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,9 +55,21 @@ impl Context<'_> {
         self.wait_with_frames(event, || is_advancing().then_some(Frame::Progress)).await
     }
 
-    /// Runs `operation`. While its reads from object storage complete, the device does not time out.
-    pub async fn report_storage_progress<T>(&self, operation: impl Future<Output = T>) -> T {
-        let create_frame = || take_read_progress().then_some(Frame::StorageProgress);
+    /// Runs `operation`, with the permits of `scheduled`. While its reads from object storage complete,
+    /// the device does not time out. While it waits for a permit, the device sends no hedge.
+    pub async fn run_with_progress<T>(
+        &self,
+        operation: BoxFuture<'_, T>,
+        scheduled: Option<ScheduledRequest<'_>>,
+    ) -> T {
+        let create_frame = || match take_read_progress() {
+            true => Some(Frame::StorageProgress),
+            false => scheduled.as_ref()?.is_queued().then_some(Frame::Progress),
+        };
+        let operation = match &scheduled {
+            Some(scheduled) => Either::Left(scheduled.run_work(operation)),
+            None => Either::Right(operation),
+        };
         track_read_progress(self.wait_with_frames(operation, create_frame)).await
     }
 

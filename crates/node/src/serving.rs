@@ -41,8 +41,9 @@ pub async fn serve_request(
             // A hedge would only be forwarded to this node, and add to its load.
             context.wait_with_progress(turn, || true).await?;
         }
+        let scheduled = node.admission.schedule_request(&volume, &operation);
         let operation = run_operation(&context, &volume, operation, backlog_guard).boxed();
-        context.report_storage_progress(operation).await
+        context.run_with_progress(operation, scheduled).await
     };
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

@@ -254,6 +254,7 @@ impl Device {
             unrecordable_sequence: self.unrecordable_sequence,
             is_sync_arriving: self.is_sync_arriving(),
             max_dependent_count: self.window.max_dependent_count,
+            max_write_count: self.window.max_write_count,
             permits_prelude: &|first_sequence| {
                 let uploads = self.iterate_exchanges().filter(|call| call.has_undecided_write());
                 let end_sequences = uploads.map(|call| call.prelude_end_sequence);
@@ -305,6 +306,7 @@ impl Device {
         self.in_flight.len() < undecided_count
             || self.count_uploads() >= self.window.max_request_count
             || self.window.max_dependent_count.is_some_and(|max_count| undecided_count > max_count)
+            || self.window.max_write_count.is_some_and(|max_count| undecided_count >= max_count)
             || (entry.needs_recording() && undecided_count > 0 && has_long_prelude)
     }
 

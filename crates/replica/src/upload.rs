@@ -90,6 +90,7 @@ pub(crate) struct UploadStatus<'a> {
     pub is_sync_arriving: bool,
     /// See [`crate::window::WriteWindow`].
     pub max_dependent_count: Option<usize>,
+    pub max_write_count: Option<usize>,
     pub permits_prelude: &'a dyn Fn(u64) -> bool,
 }
 
@@ -101,14 +102,15 @@ impl ReplicaState {
         }
         let (mut earlier, mut batch) = (Vec::new(), Vec::<&OutboxEntry>::new());
         let (mut overtaken, mut overtaken_accesses) = (HashSet::new(), ScriptAccesses::EMPTY);
-        let mut value_bytes = 0;
+        let (mut value_bytes, mut script_count) = (0, 0);
         let (mut byte_count, mut obstacle) = (0, None);
         let (mut dependent_count, mut held_sequence, mut record_lsn) = (0, None, None);
         for entry in self.iterate_undecided_entries() {
             // Another commit between two `strict` writes would make the second one stale.
+            let is_script = entry.is_queued() && entry.pages.is_none();
+            script_count += usize::from(is_script);
             let is_limited = status.max_dependent_count.is_some()
-                && entry.is_queued()
-                && entry.pages.is_none()
+                && is_script
                 && self.iterate_requirements(entry).any(OutboxEntry::is_queued);
             dependent_count += usize::from(is_limited);
             if status.in_flight.contains(&entry.get_id()) {
@@ -141,7 +143,10 @@ impl ReplicaState {
                 });
                 break;
             }
-            if is_limited && Some(dependent_count) > status.max_dependent_count {
+            let exceeds_window = |max_count| is_script && script_count > max_count;
+            if (is_limited && Some(dependent_count) > status.max_dependent_count)
+                || status.max_write_count.is_some_and(exceeds_window)
+            {
                 (obstacle, held_sequence) = (Some(UploadStep::Wait), Some(entry.sequence));
                 break;
             }

@@ -32,7 +32,9 @@ const MAX_POLL_COUNT: u32 = 8;
 thread_local! {
     /// The batch that [`spawn_task`] adds to.
     static CURRENT_QUEUE: RefCell<Option<Queue>> = const { RefCell::new(None) };
-    /// When the running poll of a batched task started.
+    /// Whether the running poll is of a batched task.
+    static IS_IN_BATCH: Cell<bool> = const { Cell::new(false) };
+    /// When the running poll started, if it is of a batched task or in [`run_time_slice`].
     static POLL_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -49,11 +51,24 @@ pub fn spawn_task(future: impl Future<Output = ()> + Send + 'static) {
 
 /// Returns whether the caller is a task of a batch. The time of a round bounds the number of those.
 pub fn is_in_batch() -> bool {
-    POLL_START_TIME.get().is_some()
+    IS_IN_BATCH.get()
 }
 
-/// Moves the calling task from its batch to the runtime if it has used up its time slice. Call it in
-/// any loop that need not wait between iterations.
+/// Moves the calling task from its batch to the runtime after this poll. The runtime polls it at once.
+pub fn leave_batch() {
+    IS_IN_BATCH.set(false);
+}
+
+/// Calls `poll` for a task of the runtime, so that [`yield_if_overdue`] applies to it too.
+pub fn run_time_slice<T>(poll: impl FnOnce() -> T) -> T {
+    POLL_START_TIME.set(Some(Instant::now()));
+    let result = poll();
+    POLL_START_TIME.set(None);
+    result
+}
+
+/// Yields if the calling task has used up its time slice, which moves it from its batch to the
+/// runtime. Call it in any loop that need not wait between iterations.
 pub async fn yield_if_overdue() {
     let mut is_overdue = POLL_START_TIME.get().is_some_and(|time| time.elapsed() > TIME_SLICE);
     std::future::poll_fn(|context| {
@@ -119,15 +134,17 @@ impl Task {
     fn poll_once(self: Arc<Self>, start_time: Instant) -> Instant {
         let (mut future, waker) = (self.take_future(), Waker::from(self.clone()));
         POLL_START_TIME.set(Some(start_time));
+        IS_IN_BATCH.set(true);
         // The tasks of a round would otherwise share the budget of the endpoint's task.
         let poll = || unconstrained(&mut future).poll_unpin(&mut Context::from_waker(&waker));
         let result = catch_unwind(AssertUnwindSafe(poll));
         POLL_START_TIME.set(None);
+        let must_leave = !IS_IN_BATCH.replace(false);
         let end_time = Instant::now();
         let Ok(Poll::Pending) = result else { return end_time };
         let mut state = self.state.lock();
         state.poll_count += 1;
-        if state.poll_count >= MAX_POLL_COUNT || end_time - start_time > TIME_SLICE {
+        if must_leave || state.poll_count >= MAX_POLL_COUNT || end_time - start_time > TIME_SLICE {
             drop(state);
             tokio::spawn(future);
         } else {

@@ -49,6 +49,7 @@ pub struct GroupReport {
     pub wake_completion_ratio: f64,
     pub write_completion_ratio: f64,
     pub min_device_completion_ratio: f32,
+    pub device_stall_ms: Distribution,
     pub commits_per_s: f64,
     pub attempts_per_commit: f64,
     /// The share of issued writes that had a conflict.
@@ -91,6 +92,7 @@ impl GroupReport {
                 counters.issued_write_count,
             ),
             min_device_completion_ratio: ratios.fold(f32::NAN, f32::min),
+            device_stall_ms: Distribution::from_samples(&results.device_stall_ms),
             commits_per_s: counters.acknowledged_write_count as f64 / duration_s,
             attempts_per_commit: compute_ratio(counters.write_attempt_count, commit_count),
             conflict_rate: compute_ratio(

@@ -149,6 +149,9 @@ pub struct GroupResults {
     pub read_latency_ms: Vec<f32>,
     /// One per device that issued a write.
     pub device_completion_ratios: Vec<f32>,
+    /// For each of those devices, the longest time in which it had an unfinished write and got no
+    /// acknowledgement. A time that lasts beyond the load is counted until the load's end.
+    pub device_stall_ms: Vec<f32>,
 }
 
 /// Everything that one device recorded.
@@ -164,6 +167,21 @@ pub struct DeviceLog {
 
 fn compute_latency_ms(start_s: f64, finish_s: Option<f64>) -> f32 {
     finish_s.map_or(f32::INFINITY, |finish_s| ((finish_s - start_s) * 1000.0) as f32)
+}
+
+/// See [`GroupResults::device_stall_ms`].
+fn compute_stall_ms(steps: &[StepRecord], duration_s: f64) -> f32 {
+    let (mut previous_s, mut stall_ms) = (0.0_f64, 0.0_f32);
+    for step in steps.iter().filter(|step| step.is_write) {
+        let end_s = match step.result {
+            StepResult::Succeeded { finish_s } => finish_s.min(duration_s),
+            StepResult::Pending => duration_s,
+            StepResult::Skipped | StepResult::Failed => continue,
+        };
+        stall_ms = stall_ms.max(compute_latency_ms(step.issue_s.max(previous_s), Some(end_s)));
+        previous_s = previous_s.max(end_s);
+    }
+    stall_ms
 }
 
 impl GroupResults {
@@ -226,6 +244,7 @@ impl GroupResults {
             let ratio =
                 counters.acknowledged_write_count as f32 / counters.issued_write_count as f32;
             self.device_completion_ratios.push(ratio);
+            self.device_stall_ms.push(compute_stall_ms(&log.steps, duration_s));
         }
         self.counters.add_counters(&counters);
     }
@@ -241,6 +260,7 @@ impl GroupResults {
         self.commit_latency_ms.extend(other.commit_latency_ms);
         self.read_latency_ms.extend(other.read_latency_ms);
         self.device_completion_ratios.extend(other.device_completion_ratios);
+        self.device_stall_ms.extend(other.device_stall_ms);
     }
 }
 

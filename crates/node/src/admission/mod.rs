@@ -2,7 +2,8 @@
 //!
 //! A saturated node refuses new wakes before their handshakes, and so can finish those that it has
 //! admitted. A saturated volume defers exchanges when they arrive. Admitted requests wait in a queue
-//! that prefers writes and is fair between volumes. This file only drives the [`Controller`].
+//! that prefers writes and is fair between volumes. Once started, they run under their volume's
+//! permits. This file only drives the [`Controller`] and the [`Scheduler`].
 //!
 //! Invariant: a request is refused for load only on its arrival, before any work.
 
@@ -22,15 +23,18 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+pub use self::scheduler::ScheduledRequest;
 use self::{
     controller::{Controller, PERIOD},
     queue::{Entry, RequestKind, VolumeKey},
+    scheduler::Scheduler,
     volume_limiter::Arrival,
     wake_limiter::WakeSource,
 };
 
 mod controller;
 mod queue;
+mod scheduler;
 mod volume_limiter;
 mod wake_limiter;
 
@@ -48,6 +52,7 @@ struct Shared {
 /// The admission control of one node.
 pub struct Admission {
     shared: Arc<Shared>,
+    scheduler: Scheduler,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -55,11 +60,12 @@ pub struct Admission {
 pub struct BacklogGuard {
     shared: Arc<Shared>,
     volume: VolumeKey,
+    cost: usize,
 }
 
 impl Drop for BacklogGuard {
     fn drop(&mut self) {
-        self.shared.controller.lock().volumes.finish_request(self.volume);
+        self.shared.controller.lock().volumes.finish_request(self.volume, self.cost);
     }
 }
 
@@ -71,7 +77,9 @@ impl Admission {
         let mut tasks = JoinSet::new();
         tasks.spawn(run_rounds(shared.clone()));
         tasks.spawn(run_periods(shared.clone()));
-        Self { shared, tasks: Mutex::new(tasks) }
+        // One volume can occupy every worker, also while a permit passes to another task.
+        let scheduler = Scheduler::new(Handle::current().metrics().num_workers() + 1);
+        Self { shared, scheduler, tasks: Mutex::new(tasks) }
     }
 
     /// Also counts the scheduling delay of `runtime` as queueing delay.
@@ -117,12 +125,28 @@ impl Admission {
         let Some(arrival) = describe_arrival(operation, device) else { return Ok(None) };
         let (key, now) = (compute_volume_key(volume), Instant::now());
         let result = self.shared.controller.lock().volumes.admit_request(key, arrival, now);
-        result.map(|()| Some(BacklogGuard { shared: self.shared.clone(), volume: key })).map_err(
-            |delay| {
-                metrics::counter!("lazypage_deferred_requests_total").increment(1);
-                Error::overloaded(format!("volume {:?} has too many requests", volume.name), delay)
-            },
-        )
+        if let Err(delay) = result {
+            metrics::counter!("lazypage_deferred_requests_total").increment(1);
+            let message = format!("volume {:?} has too many requests", volume.name);
+            return Err(Error::overloaded(message, delay));
+        }
+        Ok(Some(BacklogGuard { shared: self.shared.clone(), volume: key, cost: arrival.cost }))
+    }
+
+    /// Returns `None` if `operation` needs no permit, since it runs no SQL of a device.
+    pub fn schedule_request(
+        &self,
+        volume: &VolumeRef,
+        operation: &Operation,
+    ) -> Option<ScheduledRequest<'_>> {
+        // All other writers wait for the holder of a reservation.
+        let is_urgent = match operation {
+            Operation::Exchange(exchange) => exchange.ticket.is_some(),
+            Operation::Fetch { .. } => false,
+            _ => return None,
+        };
+        let (key, kind) = (compute_volume_key(volume), classify_operation(operation));
+        Some(self.scheduler.register_request(key, kind, is_urgent))
     }
 
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
@@ -163,6 +187,7 @@ fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
     let first_write = exchange.writes.first();
     exchange.ticket.is_none().then(|| Arrival {
         kind: classify_operation(operation),
+        cost: exchange.writes.len().max(1),
         key: first_write.map_or_else(
             || compute_checksum(device.as_bytes()),
             |write| compute_key(write.reference),

@@ -1,30 +1,31 @@
 //! Bounds the backlog of each volume, by deferring requests on their arrival. No I/O or clock.
 //!
-//! A volume admits as many requests as it serves in [`TARGET_WAIT_SECONDS`]. A further request gets a
-//! *due time*, after those of all earlier deferred requests. It then waits on its device, where it
-//! costs the node nothing.
+//! A request costs its number of writes, or 1 without any. A volume admits the cost that it serves in
+//! [`TARGET_WAIT_SECONDS`]. A further request gets a *due time*, after those of all earlier deferred
+//! requests. It then waits on its device, where it costs the node nothing.
 //!
 //! Invariant: a deferred request is admitted when it returns at or after its due time. So it is
 //! refused once, however long the backlog is, and no device starves.
 
 use std::{collections::HashMap, time::Duration};
 
+use lazypage_core::limits::compute_retry_write_count;
 use tokio::time::Instant;
 
 use super::queue::{RequestKind, VolumeKey};
 
 /// A shorter wait in the node is cheaper for a device than the round trip of a refusal.
 const TARGET_WAIT_SECONDS: f64 = 1.0;
-/// A volume always admits this many requests, which may be waiting for storage or a reservation.
-const MIN_ADMITTED_COUNT: f64 = 256.0;
+/// A volume always admits this cost, since its requests may be waiting for storage or a reservation.
+const MIN_ADMITTED_COST: f64 = 256.0;
 /// Reads are deferred at this multiple of the limit, since devices must sync to resolve conflicts.
 const READ_LIMIT_FACTOR: f64 = 2.0;
 /// Deferred requests return at this share of the volume's rate. New ones fill the rest, which corrects
 /// the errors of that estimate.
 const DEFERRED_SHARE: f64 = 0.85;
-/// With fewer admitted requests, the rate of a volume shows its load and not its capacity.
+/// With fewer admitted requests, none is deferred, and a volume's rate is its load, not its capacity.
 const MIN_BUSY_COUNT: usize = 32;
-/// The requests per second that are assumed until a volume has been busy.
+/// The cost per second that is assumed until a volume has been busy.
 const INITIAL_RATE: f64 = 1000.0;
 /// The time constant of the mean rate.
 const MEAN_SECONDS: f64 = 1.0;
@@ -46,6 +47,7 @@ pub type RequestKey = u64;
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub kind: RequestKind,
+    pub cost: usize,
     pub key: RequestKey,
     /// The key of the request that must be decided before this one.
     pub predecessor_key: Option<RequestKey>,
@@ -54,11 +56,12 @@ pub struct Arrival {
 struct VolumeLoad {
     /// The requests that are admitted and have not finished.
     admitted_count: usize,
-    /// The requests that have finished in this period.
-    finished_count: u32,
+    admitted_cost: usize,
+    /// The cost of the requests that have finished in this period.
+    finished_cost: usize,
     /// Whether `admitted_count` has been below [`MIN_BUSY_COUNT`] in this period.
     was_idle: bool,
-    /// The mean of the finished requests per second, over the periods in which the volume was busy.
+    /// The mean of the finished cost per second, over the periods in which the volume was busy.
     rate: f64,
     due_times: HashMap<RequestKey, Instant>,
     latest_due_time: Instant,
@@ -68,7 +71,8 @@ impl VolumeLoad {
     fn new(now: Instant) -> Self {
         Self {
             admitted_count: 0,
-            finished_count: 0,
+            admitted_cost: 0,
+            finished_cost: 0,
             was_idle: true,
             rate: INITIAL_RATE,
             due_times: HashMap::new(),
@@ -87,16 +91,18 @@ impl VolumeLoad {
         if let Some(time) = get_due_time(arrival.key) {
             return Some(time).filter(is_pending);
         }
-        let limit = (self.rate * TARGET_WAIT_SECONDS).max(MIN_ADMITTED_COUNT);
+        let limit = (self.rate * TARGET_WAIT_SECONDS).max(MIN_ADMITTED_COST);
         let factor = if arrival.kind == RequestKind::Read { READ_LIMIT_FACTOR } else { 1.0 };
-        let admitted_count = self.admitted_count as f64;
-        if admitted_count < factor * limit {
+        let admitted_cost = self.admitted_cost as f64;
+        if admitted_cost < factor * limit || self.admitted_count < MIN_BUSY_COUNT {
             return None;
         }
         // The volume must still have work when the first deferred request returns.
-        let drain_time = now + Duration::from_secs_f64((admitted_count - limit / 2.0) / self.rate);
-        let next_time =
-            self.latest_due_time + Duration::from_secs_f64(1.0 / (DEFERRED_SHARE * self.rate));
+        let drain_time = now + Duration::from_secs_f64((admitted_cost - limit / 2.0) / self.rate);
+        let delay = self.latest_due_time.max(drain_time) - now;
+        let retry_cost = compute_retry_write_count(arrival.cost, delay) as f64;
+        let next_time = self.latest_due_time
+            + Duration::from_secs_f64(retry_cost / (DEFERRED_SHARE * self.rate));
         self.latest_due_time = next_time.max(drain_time).min(now + MAX_RETRY_DELAY);
         if self.due_times.len() < MAX_DEFERRED_COUNT {
             self.due_times.insert(arrival.key, self.latest_due_time);
@@ -129,14 +135,16 @@ impl VolumeLimiter {
         }
         load.due_times.remove(&arrival.key);
         load.admitted_count += 1;
+        load.admitted_cost += arrival.cost;
         Ok(())
     }
 
-    /// Ends one admitted request of `volume`.
-    pub fn finish_request(&mut self, volume: VolumeKey) {
+    /// Ends one admitted request of `volume`, which has `cost`.
+    pub fn finish_request(&mut self, volume: VolumeKey, cost: usize) {
         let load = self.volumes.get_mut(&volume).expect("the request was admitted");
         load.admitted_count -= 1;
-        load.finished_count += 1;
+        load.admitted_cost -= cost;
+        load.finished_cost += cost;
         load.was_idle |= load.admitted_count < MIN_BUSY_COUNT;
         if load.is_unused() {
             self.volumes.remove(&volume);
@@ -147,13 +155,13 @@ impl VolumeLimiter {
     pub fn finish_period(&mut self, elapsed: Duration, now: Instant) {
         let seconds = elapsed.as_secs_f64().max(f64::EPSILON);
         self.volumes.retain(|_, load| {
-            let finished_count = std::mem::take(&mut load.finished_count);
+            let finished_cost = std::mem::take(&mut load.finished_cost);
             let was_idle =
                 std::mem::replace(&mut load.was_idle, load.admitted_count < MIN_BUSY_COUNT);
             // During an election or a reservation nothing finishes, and the rate is the same afterwards.
-            if !was_idle && finished_count > 0 && elapsed <= MAX_PERIOD {
+            if !was_idle && finished_cost > 0 && elapsed <= MAX_PERIOD {
                 let weight = 1.0 - (-seconds / MEAN_SECONDS).exp();
-                load.rate += (f64::from(finished_count) / seconds - load.rate) * weight;
+                load.rate += (finished_cost as f64 / seconds - load.rate) * weight;
             }
             load.due_times.retain(|_, due_time| now < *due_time + DEFERRAL_LIFETIME);
             !load.is_unused()
@@ -171,7 +179,7 @@ mod tests {
     const RUN_MS: u64 = 120_000;
 
     fn create_write(key: RequestKey, predecessor_key: Option<RequestKey>) -> Arrival {
-        Arrival { kind: RequestKind::Write, key, predecessor_key }
+        Arrival { kind: RequestKind::Write, cost: 1, key, predecessor_key }
     }
 
     /// Each of `device_count` devices always has another write. The volume serves one per `service_ms`.
@@ -200,7 +208,7 @@ mod tests {
             if time_ms % service_ms == 0
                 && let Some(device) = queue.pop_front()
             {
-                limiter.finish_request(0);
+                limiter.finish_request(0, 1);
                 commit_counts[device as usize] += 1;
                 arrivals.insert((time_ms + round_trip_ms, device));
             }
@@ -254,7 +262,7 @@ mod tests {
     fn volume_is_forgotten_when_its_requests_have_finished_or_expired() {
         let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
         let results = (0..2000).map(|key| limiter.admit_request(0, create_write(key, None), now));
-        (0..results.flatten().count()).for_each(|_| limiter.finish_request(0));
+        (0..results.flatten().count()).for_each(|_| limiter.finish_request(0, 1));
         assert_eq!(limiter.volumes.len(), 1);
         limiter.finish_period(PERIOD, now + MAX_RETRY_DELAY + DEFERRAL_LIFETIME);
         assert!(limiter.volumes.is_empty());

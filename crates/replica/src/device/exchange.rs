@@ -360,7 +360,7 @@ impl Device {
                 self.state.cache_staged_pages(&pages.clone());
             }
         }
-        let may_have_held_writes = self.window.max_dependent_count.is_some();
+        let may_have_held_writes = self.window.has_write_limit();
         self.window.record_outcome(&outcome);
         self.state.apply_outcome(id, outcome);
         if may_have_held_writes {
@@ -483,6 +483,7 @@ impl Device {
             [id] if is_rejection(&error) && self.state.cancel_entry(id, error.clone()) => {}
             _ => {
                 call.undecided_ids.iter().for_each(|&id| self.pages.forget_write(id));
+                self.window.record_deferral(&error, call.write_count);
                 self.record_upload_failure(error.clone());
             }
         }

@@ -1,0 +1,324 @@
+//! Bounds the runnable requests of each volume, so that one volume's backlog delays no other volume.
+//!
+//! A request needs one of its volume's permits from its wake-up to the end of the following poll. It
+//! holds none while it waits for anything else, so no code has to release one. The runtime's queue
+//! therefore has only a few requests of each volume. The others wait here, the oldest first, and
+//! reads and writes in turn. See `journal/decisions/volume-admission.md`.
+//!
+//! A task of an endpoint's batch needs no permit, which it would hold until the next tick. It leaves
+//! the batch if its volume has a queue.
+//!
+//! Invariant: a request waits for a permit only while all permits belong to runnable requests.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Wake, Waker, ready},
+};
+
+use futures::task::AtomicWaker;
+use lazypage_transport::batch::{is_in_batch, leave_batch, run_time_slice};
+use parking_lot::Mutex;
+
+use super::queue::{RequestKind, VolumeKey};
+
+/// The order of the waiting requests of one kind: whether it is not urgent, and its arrival number.
+type Rank = (bool, u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    /// It waits for an event.
+    Idle,
+    /// It waits for a permit.
+    Queued,
+    /// It has a permit, and its task is woken.
+    Runnable,
+    Running,
+    /// It was woken while it was running.
+    Notified,
+    Finished,
+}
+
+struct VolumeState {
+    free_permit_count: usize,
+    /// By kind.
+    queues: [BTreeMap<Rank, Arc<Request>>; 2],
+    /// The index in `queues` of the kind that has got a permit last.
+    previous_index: usize,
+}
+
+impl VolumeState {
+    /// Returns the next queued request with a permit, if one is free. The caller must wake its task.
+    fn grant_permit(&mut self) -> Option<Arc<Request>> {
+        let remaining_count = self.free_permit_count.checked_sub(1)?;
+        let (_, request) = [1 - self.previous_index, self.previous_index]
+            .into_iter()
+            .find_map(|index| self.queues[index].pop_first())?;
+        (self.free_permit_count, self.previous_index) = (remaining_count, request.kind as usize);
+        *request.status.lock() = Status::Runnable;
+        Some(request)
+    }
+}
+
+struct Request {
+    volume: Arc<Mutex<VolumeState>>,
+    kind: RequestKind,
+    rank: Rank,
+    /// It changes only under the lock of `volume`.
+    status: Mutex<Status>,
+    task_waker: AtomicWaker,
+}
+
+impl Request {
+    /// Sets the status to `transition` of it, and passes on any free permit.
+    fn update_status(self: &Arc<Self>, transition: impl FnOnce(Status) -> Status) {
+        let has_permit =
+            |status| matches!(status, Status::Runnable | Status::Running | Status::Notified);
+        let mut volume = self.volume.lock();
+        let old_status = *self.status.lock();
+        let new_status = transition(old_status);
+        *self.status.lock() = new_status;
+        volume.free_permit_count += usize::from(has_permit(old_status) && !has_permit(new_status));
+        let queue = &mut volume.queues[self.kind as usize];
+        if new_status == Status::Queued {
+            queue.insert(self.rank, self.clone());
+        } else if old_status == Status::Queued {
+            queue.remove(&self.rank);
+        }
+        let granted = volume.grant_permit();
+        drop(volume);
+        granted.inspect(|request| request.task_waker.wake());
+    }
+}
+
+impl Wake for Request {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.update_status(|status| match status {
+            Status::Idle => Status::Queued,
+            Status::Running => Status::Notified,
+            status => status,
+        });
+    }
+}
+
+#[derive(Default)]
+struct Volumes {
+    /// Each with the number of its unfinished requests.
+    states: HashMap<VolumeKey, (Arc<Mutex<VolumeState>>, usize)>,
+    arrival_count: u64,
+}
+
+/// The permits of all volumes of a node.
+pub struct Scheduler {
+    permit_count: usize,
+    volumes: Mutex<Volumes>,
+}
+
+impl Scheduler {
+    /// Each volume gets `permit_count` permits.
+    pub fn new(permit_count: usize) -> Self {
+        Self { permit_count, volumes: Mutex::default() }
+    }
+
+    /// Registers a request of `volume`. If `is_urgent`, it precedes the others of its `kind`.
+    pub fn register_request(
+        &self,
+        volume: VolumeKey,
+        kind: RequestKind,
+        is_urgent: bool,
+    ) -> ScheduledRequest<'_> {
+        let create_state = || VolumeState {
+            free_permit_count: self.permit_count,
+            queues: Default::default(),
+            previous_index: 0,
+        };
+        let volumes = &mut *self.volumes.lock();
+        volumes.arrival_count += 1;
+        let (state, request_count) =
+            volumes.states.entry(volume).or_insert_with(|| (Arc::new(create_state().into()), 0));
+        *request_count += 1;
+        let request = Arc::new(Request {
+            volume: state.clone(),
+            kind,
+            rank: (!is_urgent, volumes.arrival_count),
+            status: Status::Idle.into(),
+            task_waker: AtomicWaker::new(),
+        });
+        ScheduledRequest { scheduler: self, volume, request }
+    }
+}
+
+/// A request of a [`Scheduler`]. Dropping it returns its permit.
+pub struct ScheduledRequest<'a> {
+    scheduler: &'a Scheduler,
+    volume: VolumeKey,
+    request: Arc<Request>,
+}
+
+impl ScheduledRequest<'_> {
+    /// Returns whether the request waits for a permit.
+    pub fn is_queued(&self) -> bool {
+        *self.request.status.lock() == Status::Queued
+    }
+
+    /// Polls `work` only with a permit. The caller must poll the result whenever its task is woken.
+    pub fn run_work<F: Future + Unpin>(&self, mut work: F) -> impl Future<Output = F::Output> {
+        let (request, mut waker, mut has_yielded) = (&self.request, None, false);
+        let has_queue = || !request.volume.lock().queues.iter().all(BTreeMap::is_empty);
+        std::future::poll_fn(move |context| {
+            if is_in_batch() {
+                if !has_queue() {
+                    return Pin::new(&mut work).poll(context);
+                }
+                leave_batch();
+                return Poll::Pending;
+            }
+            let waker = waker.get_or_insert_with(|| {
+                request.wake_by_ref();
+                Waker::from(request.clone())
+            });
+            request.task_waker.register(context.waker());
+            if *request.status.lock() != Status::Runnable {
+                return Poll::Pending;
+            }
+            // A worker with local tasks rarely takes one that another thread has woken. A yield
+            // lets it run all of those first.
+            if !std::mem::take(&mut has_yielded) && has_queue() {
+                has_yielded = true;
+                ready!(pin!(tokio::task::yield_now()).poll(context));
+            }
+            request.update_status(|_| Status::Running);
+            let poll = || Pin::new(&mut work).poll(&mut Context::from_waker(waker));
+            let result = run_time_slice(poll);
+            request.update_status(|status| match status {
+                _ if result.is_ready() => Status::Finished,
+                Status::Notified => Status::Queued,
+                _ => Status::Idle,
+            });
+            result
+        })
+    }
+}
+
+impl Drop for ScheduledRequest<'_> {
+    fn drop(&mut self) {
+        self.request.update_status(|_| Status::Finished);
+        // A waker of the work can outlive the request, and must not keep its task.
+        self.request.task_waker.take();
+        let states = &mut self.scheduler.volumes.lock().states;
+        let (_, request_count) = states.get_mut(&self.volume).expect("the request is counted");
+        *request_count -= 1;
+        if *request_count == 0 {
+            states.remove(&self.volume);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use tokio::{sync::oneshot, task::JoinSet};
+
+    use super::*;
+
+    /// Receives the name of a request at each of its polls.
+    type PollLog = Arc<Mutex<Vec<usize>>>;
+
+    /// Yields as a time slice ends: without waiting for any event.
+    async fn yield_once() {
+        let mut has_yielded = false;
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Runs requests of three polls each, given by volume, kind and urgency. Returns the index of
+    /// the request of each poll.
+    async fn list_polls(requests: Vec<(VolumeKey, RequestKind, bool)>) -> Vec<usize> {
+        let (scheduler, log) = (Arc::new(Scheduler::new(1)), PollLog::default());
+        let mut tasks = JoinSet::new();
+        for (index, (volume, kind, is_urgent)) in requests.into_iter().enumerate() {
+            let (scheduler, log) = (scheduler.clone(), log.clone());
+            tasks.spawn(async move {
+                let work = async {
+                    for _ in 0..3 {
+                        log.lock().push(index);
+                        yield_once().await;
+                    }
+                };
+                scheduler.register_request(volume, kind, is_urgent).run_work(work.boxed()).await;
+            });
+        }
+        tasks.join_all().await;
+        assert!(scheduler.volumes.lock().states.is_empty());
+        std::mem::take(&mut log.lock())
+    }
+
+    #[tokio::test]
+    async fn backlog_runs_in_order_and_after_the_request_of_another_volume() {
+        let mut requests = vec![(1, RequestKind::Write, false); 40];
+        requests.push((2, RequestKind::Write, false));
+        let mut polls = list_polls(requests).await;
+        assert_eq!(polls[..6], [0, 40, 40, 40, 0, 0]);
+        polls.retain(|index| *index != 40);
+        assert!(polls.is_sorted() && polls.len() == 120, "{polls:?}");
+    }
+
+    #[tokio::test]
+    async fn reads_and_urgent_requests_do_not_wait_for_a_backlog_of_writes() {
+        let mut requests = vec![(1, RequestKind::Write, false); 40];
+        requests.extend([(1, RequestKind::Read, false), (1, RequestKind::Write, true)]);
+        let polls = list_polls(requests).await;
+        assert_eq!(polls[..8], [0, 0, 40, 41, 40, 41, 40, 41]);
+    }
+
+    /// Each request waits for an event of the next one, which is younger. Some are cancelled.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn waiting_and_cancelled_requests_keep_no_permit() {
+        for seed in 0..50 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let scheduler = Arc::new(Scheduler::new(random.random_range(1..4)));
+            let (mut tasks, mut previous_sender) = (JoinSet::new(), None);
+            let mut expected_count = 0;
+            for _ in 0..100 {
+                let (sender, receiver) = oneshot::channel::<()>();
+                let (scheduler, sender) = (scheduler.clone(), previous_sender.replace(sender));
+                let yield_count = random.random_range(0..4);
+                let work = async move {
+                    for _ in 0..yield_count {
+                        yield_once().await;
+                    }
+                    _ = receiver.await;
+                    drop(sender);
+                };
+                let is_cancelled = random.random_bool(0.3);
+                let task = tasks.spawn(async move {
+                    let request = scheduler.register_request(1, RequestKind::Write, false);
+                    request.run_work(work.boxed()).await;
+                    usize::from(!is_cancelled)
+                });
+                match is_cancelled {
+                    true => task.abort(),
+                    false => expected_count += 1,
+                }
+            }
+            drop(previous_sender);
+            let mut finished_count = 0;
+            while let Some(result) = tasks.join_next().await {
+                finished_count += result.unwrap_or(0);
+            }
+            assert_eq!(finished_count, expected_count, "seed {seed}");
+        }
+    }
+}
