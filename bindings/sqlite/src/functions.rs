@@ -129,10 +129,11 @@ struct Function {
     run: fn(&Call) -> Result<Json>,
 }
 
-static FUNCTIONS: [Function; 14] = [
+static FUNCTIONS: [Function; 15] = [
     Function { name: c"lazypage_sync", argument_counts: 0..=0, run: sync_replica },
     Function { name: c"lazypage_status", argument_counts: 0..=0, run: describe_status },
     Function { name: c"lazypage_submit", argument_counts: 1..=4, run: submit_script },
+    Function { name: c"lazypage_run_transaction", argument_counts: 1..=3, run: run_transaction },
     Function { name: c"lazypage_queue", argument_counts: 1..=4, run: queue_script },
     Function { name: c"lazypage_query", argument_counts: 1..=1, run: query_script },
     Function { name: c"lazypage_prefetch", argument_counts: 1..=1, run: prefetch_script },
@@ -156,6 +157,13 @@ fn describe_status(call: &Call) -> Result<Json> {
 
 fn submit_script(call: &Call) -> Result<Json> {
     call.write_script(Replica::execute_script)
+}
+
+/// Like [`submit_script`], but the script runs again if another commit has come first.
+fn run_transaction(call: &Call) -> Result<Json> {
+    call.write_script(|replica, script, options| {
+        replica.execute_script(script, &WriteOptions { retry: true, ..options.clone() })
+    })
 }
 
 fn queue_script(call: &Call) -> Result<Json> {

@@ -33,6 +33,25 @@ class ScriptTest(unittest.TestCase):
             call_function(self.connection, "submit", sql, mode)
         self.assertEqual(self.volume.run_sql("SELECT * FROM child")["rows"], [[1], [2]])
 
+    def test_transaction_runs_again_by_name_unless_its_read_token_has_changed(self) -> None:
+        query = "SELECT name FROM parent WHERE id = 1"
+        append = "UPDATE parent SET name = name || '{}' WHERE id = 1".format
+        for mode, message in [("checked", "Conflict"), ("strict", "StaleSnapshot")]:
+            call_function(self.connection, "sync")
+            query_value(self.connection, query)
+            self.volume.run_sql(append("b"), f"first-{mode}")
+            self.assert_refused(message, "submit", append("x"), mode)
+            call_function(self.connection, "sync")
+            self.volume.run_sql(append("c"), f"second-{mode}")
+            result = call_function(self.connection, "run_transaction", append("d"), mode)
+            self.assertEqual(result["status"], "committed")
+
+            token = call_function(self.connection, "query", query)["read_token"]
+            self.volume.run_sql(append("e"), f"third-{mode}")
+            self.assert_refused("Conflict", "run_transaction", append("x"), mode, token)
+        self.assertEqual(self.volume.run_sql(query)["rows"], [["abcdebcde"]])
+        self.assertEqual(call_function(self.connection, "outbox")["transactions"], [])
+
     def test_other_pragmas_of_the_connection_apply(self) -> None:
         self.connection.executescript(
             "PRAGMA case_sensitive_like = ON; PRAGMA ignore_check_constraints = ON"

@@ -1,10 +1,16 @@
 //! Whole runs against real clusters. They need the `lazypage` program, which
 //! `cargo test --workspace` or `cargo build -p lazypage` builds.
 
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
 
 use lazypage_cluster::{ClusterOptions, LocalCluster};
+use lazypage_core::wire::{Exchange, Operation, Reserve};
+use lazypage_history::VolumeReader;
+use lazypage_transport::NativeTransport;
 use serde_json::Value;
 
 const MODES: [&str; 3] = ["strict", "checked", "script"];
@@ -76,6 +82,47 @@ fn random_faults_cause_no_violation() {
     let report = run_simulator(&get_workload_path("short_smoke"), &arguments);
     assert_passed(&report);
     assert_ne!(report["total"]["device_fault_count"], 0);
+}
+
+/// Returns whether the node `name` has deferred a request.
+fn has_deferred_request(cluster: &LocalCluster, name: &str) -> bool {
+    let address = cluster.get_process(name).unwrap().metrics_address;
+    let (mut stream, mut text) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut text).unwrap();
+    let count =
+        text.lines().find_map(|line| line.strip_prefix("lazypage_deferred_requests_total "));
+    count.is_some_and(|count| count != "0")
+}
+
+/// A reservation stops the volume, so that its backlog does not depend on the machine's speed.
+#[test]
+fn deferred_writes_commit_once_although_their_leader_is_killed() {
+    let cluster = LocalCluster::start_temporary(ClusterOptions::for_tests()).unwrap();
+    let (config, admin) = (cluster.get_client_config().unwrap(), cluster.connect_admin().unwrap());
+    let transport = Arc::new(NativeTransport::new(&config).unwrap());
+    let config_file = cluster.layout().client_config_file();
+    let arguments = ["--mode", "checked", "--config", config_file.to_str().unwrap()];
+    let reserve = Some(Reserve { duration_ms: 60_000, only_if_refused: false });
+    let renewal = Operation::Exchange(Exchange { ticket: Some(1), reserve, ..Default::default() });
+    let report = std::thread::scope(|scope| {
+        let run = scope.spawn(|| run_simulator(&get_workload_path("backlog"), &arguments));
+        loop {
+            assert!(!run.is_finished(), "the run has ended without a deferral");
+            std::thread::sleep(Duration::from_millis(50));
+            let mut volumes = admin.list_volumes().unwrap();
+            let Some(volume) = volumes.pop_if(|volume| volume.head.id.lsn > 0) else { continue };
+            if has_deferred_request(&cluster, &volume.leader) {
+                cluster.kill_process(&volume.leader).unwrap();
+                return run.join().unwrap();
+            }
+            let reader = VolumeReader::new(transport.clone(), &config.token, &volume.name);
+            // It fails only during a change of leader, and is then repeated.
+            _ = futures::executor::block_on(reader.send_call(renewal.clone()));
+        }
+    });
+    assert_passed(&report);
+    assert_eq!(get_commit_count(&report), 96 * 40);
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub enum Fault {
     ReplaceReply(ErrorKind),
     /// The reply is complete, but reports each write as undecided, with `Io`.
     HideOutcomes,
+    /// The call fails with `Overloaded` and this delay, without reaching the server.
+    Defer(std::time::Duration),
 }
 
 /// Attempts of a request whose reply is hidden.
@@ -98,6 +100,9 @@ impl Interceptor for Link {
                     frame => frame,
                 };
                 stream::once(collect_reply()).flat_map(stream::iter).map(hide_outcome).boxed()
+            }
+            Fault::Defer(delay) => {
+                stream::iter([Err(lazypage_core::Error::overloaded("deferred", delay))]).boxed()
             }
             Fault::None | Fault::BlackHole => start_call(),
         }

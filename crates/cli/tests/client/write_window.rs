@@ -1,9 +1,11 @@
 //! The window of dependent writes, and moves while writes are unrecorded.
 
+use std::time::Duration;
+
 use lazypage_client::{ErrorKind, TransactionId, WriteMode, WriteState, parse_script};
 use lazypage_core::wire::{Exchange, Operation};
 
-use crate::support::*;
+use crate::{link::Fault, support::*};
 
 /// Closes the window of `device`. Afterwards it is at the head, and holds no page of `job`.
 fn cause_conflict(volume: &Volume, device: &Device) {
@@ -126,4 +128,35 @@ fn conflict_blocks_the_unsent_backlog_without_a_request_and_commits_widen_the_wi
         volume.read_verified("SELECT sum(visits) FROM job WHERE id BETWEEN 2 AND 15"),
         15.into()
     );
+}
+
+#[test]
+fn retry_after_a_deferral_is_no_larger_and_shrinks_with_a_long_delay() {
+    for (delay_ms, expected_count) in [(500, 10), (3125, 8)] {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device().download_all();
+        let queue_writes = |job_ids: std::ops::Range<u32>| {
+            job_ids.map(|id| queue_dependent(&device, &format_increment(id))).last().unwrap()
+        };
+        let first_write = device.watch_write(queue_writes(1..11)).unwrap();
+        device.link.take_operations();
+        let (mut faults, (sender, receiver)) =
+            (Some(Fault::Defer(Duration::from_millis(delay_ms))), std::sync::mpsc::channel());
+        device.link.set_policy(move |_| {
+            _ = sender.send(());
+            faults.take().unwrap_or(Fault::None)
+        });
+        std::thread::scope(|scope| {
+            scope.spawn(|| first_write.wait().unwrap());
+            receiver.recv().unwrap();
+            queue_writes(11..31);
+        });
+        assert_eq!(device.sync().unwrap().refused, []);
+        let uploads = take_uploads(&device);
+        let get_first_id = |upload: &Exchange| upload.writes[0].reference.id;
+        let retry = uploads[1..].iter().find(|it| get_first_id(it) == get_first_id(&uploads[0]));
+        assert_eq!((uploads[0].writes.len(), retry.unwrap().writes.len()), (10, expected_count));
+        let visits = volume.read_verified("SELECT sum(visits) FROM job WHERE id <= 30");
+        assert_eq!(visits, 30.into());
+    }
 }

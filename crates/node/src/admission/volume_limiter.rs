@@ -259,6 +259,16 @@ mod tests {
     }
 
     #[test]
+    fn request_counts_with_its_number_of_writes() {
+        let count_admitted = |cost| {
+            let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
+            let arrivals = (0..2000).map(|key| Arrival { cost, ..create_write(key, None) });
+            arrivals.flat_map(|arrival| limiter.admit_request(0, arrival, now)).count()
+        };
+        assert_eq!([1, 10, 200].map(count_admitted), [1000, 100, MIN_BUSY_COUNT]);
+    }
+
+    #[test]
     fn volume_is_forgotten_when_its_requests_have_finished_or_expired() {
         let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
         let results = (0..2000).map(|key| limiter.admit_request(0, create_write(key, None), now));

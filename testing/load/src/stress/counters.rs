@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use lazypage_client::{PendingWrite, Replica, Result, Script, WriteMode, WriteOptions, params};
+use lazypage_client::{Replica, Result, Script, WriteMode, WriteOptions, WriteTransaction, params};
 use lazypage_core::bail;
 use rand::{Rng, rngs::StdRng};
 
@@ -52,17 +52,30 @@ fn increment_from_screen(
 
 /// Reads and writes in one transaction. Only the write mode guards the write.
 fn increment_in_transaction(
+    transaction: &mut WriteTransaction,
+    counter_id: i64,
+    key: i64,
+) -> Result<()> {
+    let rows = transaction.execute(READ_VALUE, params![counter_id])?;
+    let value = read_scalar(&rows).unwrap_or(-1) + 1;
+    transaction.execute(SET_VALUE, params![counter_id, value])?;
+    transaction.execute(INSERT_ROW, params![counter_id, value, key]).map(drop)
+}
+
+/// Has the library run the transaction again until it commits.
+fn increment_with_reruns(
     device: &Device,
     counter_id: i64,
     key: i64,
     options: WriteOptions,
-) -> Result<PendingWrite> {
-    let mut transaction = device.driver.replica.begin_write(&options)?;
-    let rows = transaction.execute(READ_VALUE, params![counter_id])?;
-    let value = read_scalar(&rows).unwrap_or(-1) + 1;
-    transaction.execute(SET_VALUE, params![counter_id, value])?;
-    transaction.execute(INSERT_ROW, params![counter_id, value, key])?;
-    transaction.submit()
+) -> Result<()> {
+    let (options, mut run_count) = (WriteOptions { transaction_id: None, ..options }, 0);
+    let result = device.driver.replica.run_transaction(&options, |transaction| {
+        run_count += 1;
+        increment_in_transaction(transaction, counter_id, key)
+    });
+    (1..run_count).for_each(|_| device.context.increment_count("transaction_reruns"));
+    device.report_result(Some(key), result.map(|((), result)| result))
 }
 
 /// Computes the value in SQL, so the write can be queued without any resident page.
@@ -84,11 +97,19 @@ impl Workload for Counters {
         }
         let options = device.draw_sql_options();
         let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), generate_key());
-        match device.random.random_range(0..3) {
+        let is_interactive = options.mode != Some(WriteMode::Script);
+        match device.random.random_range(0..4) {
             0 => increment_from_screen(device, counter_id, key, options),
-            1 if options.mode != Some(WriteMode::Script) => {
-                let write = increment_in_transaction(device, counter_id, key, options);
+            1 if is_interactive => {
+                let write =
+                    device.driver.replica.begin_write(&options).and_then(|mut transaction| {
+                        increment_in_transaction(&mut transaction, counter_id, key)?;
+                        transaction.submit()
+                    });
                 device.track_write(Some(key), write)
+            }
+            2 if is_interactive && !device.driver.replica.get_status().is_offline => {
+                increment_with_reruns(device, counter_id, key, options)
             }
             _ => device.start_script(&create_sql_increment(counter_id, key), options),
         }

@@ -1,7 +1,9 @@
 //! What the SQL workloads share: starting a write, and reading the final snapshot.
 
 use anyhow::ensure;
-use lazypage_client::{Replica, Result, Rows, Script, Statement, Value, WriteMode, WriteOptions};
+use lazypage_client::{
+    Replica, Result, Rows, Script, Statement, Value, WriteMode, WriteOptions, WriteResult,
+};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::stress::{
@@ -52,7 +54,11 @@ impl Device<'_> {
 
     /// Runs `script` to its outcome. After an error, the outbox has the write if it is undecided.
     pub fn execute_script(&mut self, script: &Script, options: &WriteOptions) -> Result<()> {
-        let (key, result) = (find_key(script), self.driver.replica.execute_script(script, options));
+        self.report_result(find_key(script), self.driver.replica.execute_script(script, options))
+    }
+
+    /// Records the `result` of a call that has waited for the outcome of the write with `key`.
+    pub fn report_result(&self, key: Option<i64>, result: Result<WriteResult>) -> Result<()> {
         match &result {
             Ok(result) => self.report_success(key, result),
             Err(error) if error.transaction_id.is_none() => self.ledger.record_refused(key),
