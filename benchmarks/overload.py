@@ -121,7 +121,7 @@ def set_affinity(process_id: int, cores: set[int]) -> None:
 
 @contextlib.contextmanager
 def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[dict[int, int]]:
-    """Starts nodes and stores. Yields the core of each process id, which the load confines it to."""
+    """Starts nodes and stores. Yields the core that each process id gets during the load."""
     command = [str(options.binaries / "lazypage"), "cluster"]
     flags = ["--data-dir", str(directory / "cluster")]
     cores = sorted(os.sched_getaffinity(0))
@@ -156,7 +156,11 @@ def read_counters(directory: Path) -> list[float]:
 
 
 def run_simulator(
-    command: list[Any], directory: Path, server_cores: dict[int, int], window: range, duration_s: int
+    command: list[Any],
+    directory: Path,
+    server_cores: dict[int, int],
+    window: range,
+    duration_s: int,
 ) -> str:
     """Runs `command`, and describes the work of the nodes in the seconds `window` of its load."""
     with subprocess.Popen(
@@ -258,15 +262,13 @@ def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) ->
 def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
     end_s = options.writers // CONNECTIONS_PER_S + SETTLING_S + options.duration_s
     alone = run_workload(options, format_neighbors(), range(SETTLING_S, end_s), end_s)["groups"]
-    beside = measure_volume(options, OVERLOAD_FACTOR * capacity, format_neighbors())["groups"]
-    for name in alone:
-        for percentile in ["p50", "p99"]:
-            first, second = (
-                groups[name]["commit_latency_ms"][percentile] for groups in (alone, beside)
-            )
+    for _ in range(options.run_count):
+        beside = measure_volume(options, OVERLOAD_FACTOR * capacity, format_neighbors())["groups"]
+        for name in alone:
+            first, second = (groups[name]["commit_latency_ms"]["p99"] for groups in (alone, beside))
             second = second or float("inf")
             print(
-                f"{name}: {percentile} {first:.1f} ms alone, {second:.1f} ms beside it",
+                f"{name}: p99 {first:.1f} ms alone, {second:.1f} ms beside it",
                 f"({second / first - 1:+.0%})",
             )
 
@@ -298,6 +300,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--capacity", type=float, default=500, help="an estimate, per second")
     parser.add_argument("--loads", type=float, nargs="*", default=[0.8, 1.0, 1.25])
+    parser.add_argument("--run-count", type=int, default=3, help="of the runs in overload")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--writers", type=int, default=900)
     parser.add_argument("--step", default="contended_update", help="what each writer runs")
@@ -327,8 +330,9 @@ def main() -> None:
     if options.scenario == "neighbors":
         compare_neighbors(options, capacity)
         return
-    goodput = measure_goodput(OVERLOAD_FACTOR * capacity, capacity)
-    print(f"share of the highest goodput: {goodput / max(capacity, goodput):.2f}")
+    rate = OVERLOAD_FACTOR * capacity
+    goodputs = [measure_goodput(rate, capacity) for _ in range(options.run_count)]
+    print(f"lowest share of the highest goodput: {min(goodputs) / max(capacity, *goodputs):.2f}")
 
 
 if __name__ == "__main__":

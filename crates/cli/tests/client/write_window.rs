@@ -136,9 +136,9 @@ fn retry_after_a_deferral_is_no_larger_and_shrinks_with_a_long_delay() {
         let volume = Volume::create(JOBS_SQL);
         let device = volume.create_device().download_all();
         let queue_writes = |job_ids: std::ops::Range<u32>| {
-            job_ids.map(|id| queue_dependent(&device, &format_increment(id))).last().unwrap()
+            Vec::from_iter(job_ids.map(|id| queue_dependent(&device, &format_increment(id))))
         };
-        let first_write = device.watch_write(queue_writes(1..11)).unwrap();
+        let first_write = device.watch_write(queue_writes(1..11)[0]).unwrap();
         device.link.take_operations();
         let (mut faults, (sender, receiver)) =
             (Some(Fault::Defer(Duration::from_millis(delay_ms))), std::sync::mpsc::channel());
