@@ -54,6 +54,27 @@ def read_url(port: int, path: str) -> str:
         return ""
 
 
+class Bucket:
+    """An `s3_mock.py` process."""
+
+    def __init__(self, port: int) -> None:
+        self.port = port
+        mock_path = Path(__file__).with_name("s3_mock.py")
+        self.process = subprocess.Popen([sys.executable, mock_path, str(port)])
+        atexit.register(self.close)
+        wait_until(lambda: read_url(port, "/control"))
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def set_delay(self, delay_ms: int) -> None:
+        read_url(self.port, f"/control?delay_ms={delay_ms}")
+
+    def get_counts(self) -> collections.Counter[str]:
+        return collections.Counter(json.loads(read_url(self.port, "/control")))
+
+
 class Cluster:
     def __init__(self, options: argparse.Namespace, shard_count: int, tuning: str = "") -> None:
         self.base_port, self.shard_count = options.base_port, shard_count
@@ -63,10 +84,8 @@ class Cluster:
         self.client_path = self.directory / "client.toml"
         self.processes: list[subprocess.Popen[bytes]] = []
         os.environ["XDG_CACHE_HOME"] = str(self.directory)
-        mock_path = Path(__file__).with_name("s3_mock.py")
-        self.s3_process = subprocess.Popen([sys.executable, mock_path, str(self.base_port)])
+        self.bucket = Bucket(self.base_port)
         atexit.register(self.close)
-        wait_until(lambda: read_url(self.base_port, "/control"))
         self.start_machines(tuning, "--bootstrap")
 
     def get_port(self, machine_id: int) -> int:
@@ -117,15 +136,14 @@ class Cluster:
 
     def close(self) -> None:
         self.stop_machines(signal.SIGKILL)
-        self.s3_process.kill()
-        self.s3_process.wait()
+        self.bucket.close()
         shutil.rmtree(self.directory, ignore_errors=True)
 
     def set_s3_delay(self, delay_ms: int) -> None:
-        read_url(self.base_port, f"/control?delay_ms={delay_ms}")
+        self.bucket.set_delay(delay_ms)
 
     def get_s3_counts(self) -> collections.Counter[str]:
-        return collections.Counter(json.loads(read_url(self.base_port, "/control")))
+        return self.bucket.get_counts()
 
     def wait_until_layers_idle(self, duration_s: float) -> None:
         def count_requests() -> int:

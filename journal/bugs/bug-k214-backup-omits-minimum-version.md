@@ -12,5 +12,5 @@ committed.
 **Tests.** `recovery/backup_omits_minimum_user_version_of_exported_schema`.
 
 **Independent check.** A model tester showed that this first fix paired an old schema with a new minimum
-(`recovery/backup_pairs_old_schema_with_new_minimum`). The minimum is now read before and after the snapshot, which is
+(now part of the same case). The minimum is now read before and after the snapshot, which is
 repeated if they differ.

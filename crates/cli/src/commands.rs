@@ -1,5 +1,6 @@
 //! The command tree. Each submodule declares its own arguments and returns a [`Report`].
 
+mod backup;
 mod cluster;
 mod credentials;
 mod demo;
@@ -34,6 +35,9 @@ pub enum Command {
     /// Start, inspect, change or stop a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Copy a cluster to another region, or restore it from there
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Create a volume from a SQLite file, which is only read
     Import {
         file: PathBuf,
@@ -107,6 +111,7 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
         Command::Sync(arguments) => outbox::run_sync_command(&arguments.open_replica(global)?),
         Command::Outbox(command) => outbox::run_outbox_command(global, command),
         Command::Cluster(command) => cluster::run_cluster_command(global, command),
+        Command::Backup(command) => backup::run_backup_command(global, command),
         Command::Import { file, volume, is_restore } => {
             transfer::run_import_command(&global.connect_admin()?, &file, &volume, is_restore)
         }

@@ -2,6 +2,7 @@
 //!
 //! None of them takes a lease. All block the calling thread.
 
+mod backup;
 mod export;
 mod history;
 mod import;

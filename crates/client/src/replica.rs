@@ -146,7 +146,9 @@ impl Replica {
     /// If the servers cannot decide a queued write, the replica still moves, and the sync fails.
     ///
     /// A sync recovers from `SnapshotExpired`. If the volume was re-created, one sync fails with
-    /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as unknown.
+    /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as unknown. After the
+    /// restore of a backup, that error is only for a replica that has seen a lost commit, and the next
+    /// sync reports each of its writes as committed or refused.
     pub fn sync(&self) -> Result<SyncReport> {
         self.sync_and_prefetch(&[])
     }

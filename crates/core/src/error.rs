@@ -5,8 +5,8 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    TransactionId,
-    format::{DecodeError, DecodeErrorKind, FallbackVariant},
+    Lsn, TransactionId, VolumeId,
+    format::{DecodeError, DecodeErrorKind, FallbackVariant, Optional},
     script::Conflict,
 };
 
@@ -92,6 +92,15 @@ pub enum ErrorReason {
     IncompleteView,
 }
 
+/// The volume `previous_id` was restored from a backup, as the volume `id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRestore {
+    pub previous_id: VolumeId,
+    pub id: VolumeId,
+    /// Both volumes have the same commits up to this one. Later commits of `previous_id` are lost.
+    pub last_lsn: Lsn,
+}
+
 /// A failure, with what the caller needs in order to react.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("{kind}: {message}")]
@@ -114,6 +123,9 @@ pub struct Error {
     /// A page could not be read, so the error says nothing about the script that needed the page.
     pub is_from_page_source: bool,
     pub reason: Option<ErrorReason>,
+    /// Set with [`ErrorKind::VolumeRecreated`] after a restore. No server stores an error that has it.
+    #[serde(with = "Optional::<9>")]
+    pub restore: Option<Box<VolumeRestore>>,
 }
 
 impl Error {
@@ -130,6 +142,7 @@ impl Error {
             is_queued: false,
             is_from_page_source: false,
             reason: None,
+            restore: None,
         }
     }
 

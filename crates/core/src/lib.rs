@@ -22,7 +22,7 @@ pub mod zones;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
 pub use decoded_size::{count_memory_bytes, count_message_bytes, limit_stored_page_sets};
-pub use error::{Error, ErrorKind, ErrorReason, Result};
+pub use error::{Error, ErrorKind, ErrorReason, Result, VolumeRestore};
 pub use ids::{
     Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,
 };

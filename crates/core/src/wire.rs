@@ -3,6 +3,7 @@
 //! Field and variant order is the encoding. A released protocol version never changes.
 
 mod admin;
+mod backup;
 mod change_filter;
 mod codec;
 mod delta_filter;
@@ -12,6 +13,7 @@ mod retries;
 mod staged_script;
 
 pub use admin::*;
+pub use backup::*;
 pub use change_filter::*;
 pub use codec::*;
 pub use reply::*;

@@ -10,6 +10,7 @@
 mod cache;
 mod compaction;
 mod error;
+mod fallback;
 mod flush;
 mod format;
 mod keys;
@@ -39,6 +40,7 @@ pub use compaction::{
     plan_compaction_during,
 };
 pub use error::{LayerError, Result};
+pub use fallback::FallbackStorage;
 pub use flush::{FlushCommit, FlushWriter, VolumeFlush};
 pub use format::FORMAT_VERSION;
 pub use format::records::CommitRecord;

@@ -77,6 +77,35 @@ impl StoredObject {
         Self { id, length: content.len() as u64, content_hash }
     }
 
+    /// Fails unless `content` has the object's length, and its hash if it has one.
+    pub fn verify_content(self, content: &[u8]) -> crate::Result<()> {
+        let mut actual = Self::from_content(self.id, content);
+        if self.content_hash == ContentHash::default() {
+            actual.content_hash = self.content_hash;
+        }
+        let describe_mismatch = || format!("the content of {} does not match its hash", self.id);
+        (actual == self)
+            .then_some(())
+            .ok_or_else(|| crate::LayerError::corrupt(describe_mismatch()))
+    }
+
+    /// Returns the object's name in a backup, which differs for each content of [`Self::id`].
+    pub fn to_backup_name(self) -> String {
+        format!("{}-{:x}-{:032x}", self.id, self.length, u128::from_be_bytes(self.content_hash.0))
+    }
+
+    /// Parses the result of [`Self::to_backup_name`]. Returns `None` for any other name.
+    pub fn from_backup_name(name: &str) -> Option<Self> {
+        let (prefix, hash) = name.rsplit_once('-')?;
+        let (id, length) = prefix.rsplit_once('-')?;
+        let object = Self {
+            id: ObjectId::from_path(&id.into())?,
+            length: u64::from_str_radix(length, 16).ok()?,
+            content_hash: ContentHash(u128::from_str_radix(hash, 16).ok()?.to_be_bytes()),
+        };
+        (object.to_backup_name() == name).then_some(object)
+    }
+
     /// Returns the extent of the whole object.
     pub fn to_extent(self) -> Extent {
         let Self { id: object, length, content_hash } = self;

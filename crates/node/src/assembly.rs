@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context as _;
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use lazypage_backup::RestoreSource;
 use lazypage_consensus::{GroupId, Host, Network};
 use lazypage_layers::LayerStore;
 use lazypage_placement::{Directory, NodeAddress, Placement};
@@ -64,6 +65,8 @@ impl Node {
         let name = (directory.get_address(id))
             .with_context(|| format!("`nodes` has no entry with id {id}"))?
             .name;
+        let restore_source = Arc::new(RestoreSource::new(parts.object_store.clone()));
+        layer_store.set_fallback(restore_source.clone());
         let local = Arc::new(LocalShards {
             host: host.clone(),
             object_store: parts.object_store,
@@ -111,6 +114,7 @@ impl Node {
             sequencers: Sequencers::new(inline_pool.clone()),
             inline_pool,
             layer_store,
+            restore_source,
             request_tracker: Arc::default(),
         })
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lazypage_backup::RestoreSource;
 use lazypage_core::VolumeId;
 use lazypage_layers::LayerStore;
 use lazypage_transport::token::TokenVerifier;
@@ -33,6 +34,7 @@ pub struct Node {
     pub(crate) sequencers: Sequencers,
     pub(crate) watched_volumes: WatchedVolumes,
     pub(crate) layer_store: LayerStore,
+    pub(crate) restore_source: Arc<RestoreSource>,
     /// The volumes in which this node has looked for math indexes of an earlier release.
     pub(crate) math_checked_volume_ids: quick_cache::sync::Cache<VolumeId, ()>,
     /// Has one more owner for each request in flight.

@@ -184,6 +184,11 @@ impl PageCache {
         self.state.index.get_entry_count()
     }
 
+    /// Returns the newest snapshot for which a page has been stored or verified.
+    pub(crate) fn find_highest_lsn(&self) -> Lsn {
+        self.state.index.find_highest_lsn()
+    }
+
     /// Returns what the device has used recently.
     pub fn get_working_set(&mut self) -> &mut WorkingSet {
         &mut self.state.working_set

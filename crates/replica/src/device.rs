@@ -405,7 +405,7 @@ impl Device {
     pub fn handle_call_end(&mut self, id: CallId, result: Result<()>, platform: &dyn Platform) {
         let Some(call) = self.calls.remove(&id) else { return };
         self.is_unreachable = false;
-        match (call, result) {
+        match (call, result.map_err(|error| self.state.follow_restore(error))) {
             (CallState::Lookup(call), Err(error))
                 if error.kind == lazypage_core::ErrorKind::OutcomeUnknown =>
             {

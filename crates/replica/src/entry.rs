@@ -411,7 +411,8 @@ impl OutboxEntry {
         let created_lsn = self.reference.created_lsn.take().or(self.origin.previous_created_lsn);
         let created_lsn = created_lsn.max(Some(1));
         self.origin.previous_created_lsn = created_lsn;
-        self.origin.unconfirmed_id = self.origin.first_id.or(Some(self.get_id()));
+        self.origin.has_restored_records = false;
+        self.mark_refusals_unconfirmed();
         self.staged_bytes = 0;
         match self.state {
             EntryState::Committed { .. } | EntryState::Unchanged { .. } => return false,

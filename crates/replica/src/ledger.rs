@@ -12,7 +12,7 @@ use std::{
 };
 
 use lazypage_core::{
-    LeaseId, Lsn, Result, SnapshotId, TransactionId, bail,
+    LeaseId, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail,
     format::legacy::{
         Schema,
         replica::{LEDGER_CHANGE, LEDGER_CONTENT, VERSION1_LEDGER_CHANGE, VERSION1_LEDGER_CONTENT},
@@ -70,6 +70,10 @@ pub(crate) struct Content {
     pub void_values: VoidValues,
     /// Replaced by each move. It may have no unrecorded entry left.
     pub recording_base: Option<RecordingBase>,
+    /// The id of the volume that was restored from a backup of `identity`, and continues its history.
+    pub restored_id: Option<VolumeId>,
+    /// The last LSN of a restored volume that lacks commits which the replica has seen, until the reset.
+    pub restored_lsn: Option<Lsn>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,6 +114,10 @@ pub(crate) enum Change {
     VoidValuesReported(Vec<ShownRow>),
     /// Precedes `Moved`.
     RecordingBaseStored(Option<Box<RecordingBase>>),
+    VolumeRestored(VolumeId),
+    CommitsLost {
+        last_lsn: Lsn,
+    },
 }
 
 impl Content {
@@ -126,13 +134,21 @@ impl Content {
                 (self.latest_seen_snapshot, self.first_lsn) = (None, None);
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
                 (self.recent_outcomes, self.void_rows, self.void_values) = Default::default();
+                self.restored_id = None;
+                let restored_lsn = self.restored_lsn.take();
                 for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
-                    match entry.detach_from_volume() {
+                    let is_kept = match restored_lsn {
+                        Some(last_lsn) => entry.detach_from_lost_commits(last_lsn),
+                        None => entry.detach_from_volume(),
+                    };
+                    match is_kept {
                         true => self.entries.insert_entry(entry),
                         false => self.entries.remove_entry(entry.get_id()),
                     }
                 }
             }
+            Change::VolumeRestored(id) => self.bind_restored_volume(id),
+            Change::CommitsLost { last_lsn } => self.restored_lsn = Some(last_lsn),
             Change::LeaseRequested(lease_id) => {
                 if self.other_leases.len() >= MAX_UNRELEASED_LEASE_COUNT {
                     self.other_leases.remove(0);

@@ -30,6 +30,7 @@ mod reclaim;
 mod recording_base;
 mod replacement;
 mod reply_size;
+mod restore;
 mod retry;
 mod row_origins;
 mod rowid_slot;

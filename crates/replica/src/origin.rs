@@ -28,9 +28,16 @@ pub(crate) struct WriteOrigin {
     pub instance_id: Option<u64>,
     /// The replica's snapshot may include a retry by another copy, so reads cannot show one by this copy.
     pub is_retried_elsewhere: bool,
+    /// The volume was restored from a backup of the one that `previous_created_lsn` belongs to.
+    pub has_restored_records: bool,
 }
 
 impl OutboxEntry {
+    /// Notes that the servers may have lost the refusals of its attempts.
+    pub(crate) fn mark_refusals_unconfirmed(&mut self) {
+        self.origin.unconfirmed_id = self.origin.first_id.or(Some(self.get_id()));
+    }
+
     /// Returns the origin of the retry `retry_id` of this failed entry.
     pub(crate) fn derive_retry_origin(&self, retry_id: TransactionId) -> WriteOrigin {
         if self.is_outcome_expired() && retry_id != self.get_id() {

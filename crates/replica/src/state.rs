@@ -119,7 +119,8 @@ impl ReplicaState {
 
     /// Returns how requests name the volume.
     pub fn get_volume_ref(&self) -> VolumeRef {
-        let id = self.ledger.identity.map(|identity| identity.volume_id);
+        let id =
+            self.ledger.restored_id.or(self.ledger.identity.map(|identity| identity.volume_id));
         VolumeRef { name: self.ledger.volume_name.clone(), id }
     }
 

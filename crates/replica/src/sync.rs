@@ -222,12 +222,17 @@ impl ReplicaState {
     /// Durably binds a new replica to the volume of `snapshot`. Fails if it is bound to another.
     pub(crate) fn bind_volume(&mut self, snapshot: SnapshotInfo) -> Result<VolumeIdentity> {
         let SnapshotInfo { volume_id, page_size, .. } = snapshot;
+        if let Some(identity) =
+            self.get_identity().filter(|_| self.ledger.restored_id == Some(volume_id))
+        {
+            return Ok(identity);
+        }
         let identity =
             VolumeIdentity { volume_id, page_size, reset_count: self.ledger.reset_count };
         if self.get_identity().is_none() {
             self.ledger.commit_changes(vec![Change::Bound(identity)])?;
         }
-        if self.get_identity() != Some(identity) {
+        if self.get_identity() != Some(identity) || self.ledger.restored_id.is_some() {
             bail!(VolumeRecreated, "the name now belongs to volume {volume_id}");
         }
         Ok(identity)

@@ -147,7 +147,10 @@ impl ReplicaState {
         };
         let lsn = snapshot.id.lsn;
         match frame {
-            Frame::Snapshot(served) if served != snapshot => {
+            // A restored volume has the same snapshots under another volume id.
+            Frame::Snapshot(served)
+                if (SnapshotInfo { volume_id: snapshot.volume_id, ..served }) != snapshot =>
+            {
                 bail!(VolumeRecreated, "the servers have another snapshot {lsn} than the replica");
             }
             Frame::Revalidated { changed } => {

@@ -368,7 +368,13 @@ impl ReplicaState {
             entry.is_queued() && it.is_undecided() && !is_chained
         });
         let requires = requires.map(|required| required.reference).collect();
-        Ok(Write { reference: entry.reference, digest: entry.digest, after: None, requires, body })
+        Ok(Write {
+            reference: entry.get_sent_reference(),
+            digest: entry.digest,
+            after: None,
+            requires,
+            body,
+        })
     }
 
     /// Durably marks the entries of `batch` as sent, and returns them as they go on the wire. One

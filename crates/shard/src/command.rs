@@ -152,6 +152,11 @@ pub(crate) enum Operation {
     RaiseNameFence,
     /// Replaces the delegation of a name, if that still has the `version` of the new one.
     SetDelegation(String, Delegation),
+    /// Moves a shard without volumes to `generation`, to adopt the captured state with `state_digest`.
+    BeginRestore {
+        generation: u32,
+        state_digest: Digest,
+    },
 }
 
 /// Creates a volume from a flushed snapshot of another.

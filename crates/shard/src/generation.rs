@@ -7,7 +7,6 @@ use lazypage_layers::ObjectId;
 
 use crate::{
     Shard,
-    background::list_layer_objects,
     checkpoint::{Checkpoint, CheckpointId, list_checkpoints},
     command::Operation,
     machine::CheckpointSummary,
@@ -88,17 +87,12 @@ impl Shard {
                 Err(error) if error.kind == ErrorKind::Corrupt => continue,
                 result => CheckpointSummary::new(id, &result?)?,
             };
-            let mut objects = self.list_referenced_objects().into_iter();
+            let mut objects = self.collect_referenced_objects().into_iter().map(|object| object.id);
             if let Some(object) = objects.find(|object| summary.is_garbage_object(*object)) {
                 return Ok(Some(object));
             }
         }
         if ids.is_empty() { Ok(None) } else { self.find_missing_object().await }
-    }
-
-    pub(crate) fn list_referenced_objects(&self) -> Vec<ObjectId> {
-        let state = self.lock_state();
-        state.iter_volumes().flat_map(|it| it.iter_extents()).map(|it| it.object).collect()
     }
 
     /// Returns whether the storage has this replica's checkpoint or a later one, and all its layers.
@@ -110,9 +104,9 @@ impl Shard {
 
     /// Returns an object that the applied state refers to, and that a listing lacks.
     async fn find_missing_object(&self) -> Result<Option<ObjectId>> {
-        let referenced_objects = self.list_referenced_objects();
-        let objects = list_layer_objects(&*self.object_store, self.id).await?;
-        Ok(referenced_objects.into_iter().find(|object| !objects.contains_key(object)))
+        let referenced = self.collect_referenced_objects();
+        let lengths = self.list_readable_objects(&referenced).await?;
+        Ok(referenced.iter().map(|object| object.id).find(|id| !lengths.contains_key(id)))
     }
 
     /// On the leader, returns names for new objects.

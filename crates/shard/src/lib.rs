@@ -17,6 +17,7 @@
 #![warn(missing_docs)]
 
 mod background;
+mod backup;
 mod cache_pruning;
 mod checkpoint;
 mod clock;
@@ -53,13 +54,14 @@ mod volumes;
 mod writes;
 
 pub use background::MissingObjects;
+pub use backup::CaptureSummary;
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use forks::ForkRequest;
 pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
-pub use ownership::{ClusterId, ClusterMetadata, Ownership, Takeover};
+pub use ownership::{ClusterId, ClusterMetadata, Ownership, Takeover, check_shard_count};
 pub use records::MAX_RECORDED_ROWS_BYTES;
 pub use revocations::{RevocationListing, StoredRevocations};
 pub use shard::{Pending, Shard};

@@ -14,11 +14,8 @@ use lazypage_layers::{LayerError, ObjectId};
 use sources::{LostVolume, Sources, assign_adopted_id};
 
 use crate::{
-    RebuildFailure, RebuildReport, RebuiltVolume, Shard,
-    background::{convert_tail, list_layer_objects},
-    command::Operation,
-    naming::NameReservation,
-    state::Volume,
+    RebuildFailure, RebuildReport, RebuiltVolume, Shard, background::convert_tail,
+    backup::collect_objects, command::Operation, naming::NameReservation, state::Volume,
 };
 
 /// Volumes that are verified and adopted at a time.
@@ -151,7 +148,8 @@ impl Shard {
             // To a later rebuild, layers without a checkpoint of their generation are damage.
             self.write_checkpoint().await?;
         }
-        let object_lengths = list_layer_objects(&*self.object_store, self.id).await?;
+        let referenced = collect_objects(volumes.iter().map(|lost| &lost.volume));
+        let object_lengths = self.list_readable_objects(&referenced).await?;
         let rebuild = Rebuild { options, object_lengths, target };
         let mut report = initial;
         let (first, second): (Vec<_>, _) =

@@ -68,7 +68,7 @@ pub struct S3Config {
 }
 
 fn get_default_timeout() -> Duration {
-    Duration::from_secs(30)
+    S3Config::DEFAULT_TIMEOUT
 }
 
 impl fmt::Debug for S3Config {
@@ -81,6 +81,9 @@ impl fmt::Debug for S3Config {
 }
 
 impl S3Config {
+    /// The default of [`Self::timeout`].
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
     fn check_settings(&self) -> lazypage_core::Result<()> {
         let Self { endpoint, access_key_id, secret_access_key, .. } = self;
         if self.region.is_empty() || self.bucket.is_empty() {

@@ -3,6 +3,8 @@
 //! Like some compatible servers, it lacks `DeleteObjects`. It also answers as an instance metadata
 //! service, for a client that is given its endpoint as such.
 
+mod seaweedfs;
+
 use std::collections::{BTreeMap, HashMap};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+pub use seaweedfs::SeaweedServer;
 use tokio::sync::oneshot;
 
 use crate::S3Config;
@@ -50,6 +53,8 @@ pub struct S3State {
     pub request_count: u64,
     /// The session token of the last request to the bucket.
     pub session_token: Option<String>,
+    /// A put gets 403 if its key ends with one of these.
+    pub refused_put_keys: Vec<String>,
     fault: Option<S3Fault>,
 }
 
@@ -167,6 +172,9 @@ fn create_error_response(status: StatusCode, code: &str) -> Response {
 impl S3State {
     fn inject_fault(&mut self, request: &Request) -> Option<Response> {
         let is_put = request.method == Method::PUT;
+        if is_put && self.refused_put_keys.iter().any(|key| request.key.ends_with(key)) {
+            return Some(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
+        }
         let (status, code) = match self.fault.as_mut()? {
             S3Fault::Forbidden => (StatusCode::FORBIDDEN, "AccessDenied"),
             S3Fault::ReadOnly if is_put => (StatusCode::FORBIDDEN, "AccessDenied"),

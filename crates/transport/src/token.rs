@@ -22,7 +22,7 @@ use key_list::encode_public_key;
 pub use key_list::{
     TokenKey, add_token_key, list_token_keys, remove_token_key, set_token_key_audience,
 };
-pub use verifier::TokenVerifier;
+pub use verifier::{TokenVerifier, read_unverified_device};
 
 use crate::keys::{TOKEN_ISSUER_FILE, add_path, read_key_file};
 

@@ -1,18 +1,14 @@
 """Input: all nodes lose their disks, and are bootstrapped for a rebuild. The regular backup runs
 before `cluster rebuild`, and again while that command verifies the objects of one of two shards.
-Expected: each backup has all volumes, or exits nonzero without SHA256SUMS (O16, B5).
-Fault: it exits 0 with SHA256SUMS and no volume, or only those of the finished shard. A shard that has
+Expected: each backup has all volumes, or exits nonzero without a restore point (O16, B5).
+Fault: it exits 0 with no volume, or only those of the finished shard. A shard that has
 not adopted the lost cluster's volumes answers ListVolumes with an empty list.
 Control: the backups before the loss and after the rebuild have all volumes.
 """
 
-import json
-import os
-import subprocess
 import threading
 
 from support import (
-    EXECUTABLE,
     S3Handler,
     check_result,
     exit_with_status,
@@ -22,9 +18,9 @@ from support import (
     start_s3_mock,
     wait_until,
 )
+from support.backup import count_backed_up_volumes
 from support.deployment import Deployment
 
-BACKUP_SCRIPT = "deploy/back-up-volumes"
 VOLUMES = [f"customer{index}" for index in range(8)]
 layer_reads_enabled = threading.Event()
 
@@ -39,15 +35,8 @@ class DelayingHandler(S3Handler):
         self.handle_request()
 
 
-def run_backup() -> list[str] | None:
-    """Returns the names in a backup that has succeeded, or None if it has failed."""
-    output_directory = deployment.create_path()
-    environment = {**os.environ, "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"}
-    result = subprocess.run([BACKUP_SCRIPT, output_directory], env=environment, capture_output=True)
-    if result.returncode and not (output_directory / "SHA256SUMS").exists():
-        return None
-    volumes = json.loads((output_directory / "volumes.json").read_text())["volumes"]
-    return [volume["name"] for volume in volumes]
+def run_backup() -> int | None:
+    return count_backed_up_volumes(deployment.create_path())
 
 
 layer_reads_enabled.set()
@@ -59,14 +48,16 @@ for volume in VOLUMES:
     get_json("volume", "create", volume)
     assert deployment.run_sql(volume, "CREATE TABLE job(id); INSERT INTO job VALUES (1)") == []
     get_json("gc", volume)
-assert run_backup() == VOLUMES, "the control before the loss has failed"
+assert run_backup() == len(VOLUMES), "the control before the loss has failed"
 
 deployment.kill_machines()
 deployment.move_node_directories()
 deployment.start_machines("--bootstrap", timeout=5)
 get_json("cluster", "rebuild", "--dry-run")  # Every shard has a leader afterwards.
-names = run_backup()
-check_result("a backup before the rebuild is complete or fails", names in (None, VOLUMES), names)
+count = run_backup()
+check_result(
+    "a backup before the rebuild is complete or fails", count in (None, len(VOLUMES)), count
+)
 
 layer_reads_enabled.clear()
 rebuild = start_call(get_json, "cluster", "rebuild", "--old-cluster-is-stopped")
@@ -76,9 +67,11 @@ assert wait_until(
     ),
     100,
 )
-names = run_backup()
-check_result("a backup during the rebuild is complete or fails", names in (None, VOLUMES), names)
+count = run_backup()
+check_result(
+    "a backup during the rebuild is complete or fails", count in (None, len(VOLUMES)), count
+)
 layer_reads_enabled.set()
 assert len(rebuild.result(60)[0]["volumes"]) == len(VOLUMES)
-assert run_backup() == VOLUMES, "the control after the rebuild has failed"
+assert run_backup() == len(VOLUMES), "the control after the rebuild has failed"
 exit_with_status()

@@ -1,69 +1,85 @@
-"""Input: `back-up-volumes` has listed the volumes, and has not yet exported the last one. The
-operator runs `volume require-user-version V 2` on it, and then a migration that converts hours to
-minutes. The backup exits 0, and is restored into a new cluster. A version 1 application writes.
-Expected: a backup that contains the migration also contains the minimum that preceded it, so the
-write gets SchemaOutdated (O18, W13). A backup that exits nonzero is also correct.
-bb9feb3: deploy/back-up-volumes reads the settings of all volumes once, before the first export. The
-restored volume has the migrated content without a minimum, a state that never existed, and the
-outdated write stores hours in the column of minutes.
+"""Input: while a backup copies objects, one volume gets `volume require-user-version V 2` and then a
+migration from hours to minutes. Another gets both in the other order. The backup is restored.
+Expected: each restored schema and minimum existed together (O16, O18, W13). So a write for the
+restored schema commits, and a version 1 write does not change migrated rows.
+Fault: the backup scripts of 0.3.0 read the minimum and the content at different times.
 """
 
-import os
-import signal
-import subprocess
-from pathlib import Path
+import threading
 
-from support import EXECUTABLE, check_result, exit_with_status
+from support import (
+    S3Handler,
+    check_result,
+    exit_with_status,
+    get_json,
+    run_lazypage,
+    start_call,
+    start_s3_mock,
+)
 from support.deployment import Deployment
 
-LEADING_VOLUME_COUNT = 12
-SCRIPT_DIRECTORY = Path("deploy").resolve()
-os.environ["PATH"] = f"{EXECUTABLE.parent}:{os.environ['PATH']}"
+VOLUMES = ("control", "minimum_first", "migration_first")
+put_started, puts_enabled = threading.Event(), threading.Event()
 
 
-def migrate_volume(deployment: Deployment, volume: str) -> None:
-    deployment.run_client("volume", "require-user-version", volume, 2, check=True)
+class DelayingHandler(S3Handler):
+    """Delays the puts of the backup, as large objects do."""
+
+    def do_PUT(self) -> None:
+        put_started.set()
+        puts_enabled.wait()
+        self.handle_request()
+
+
+def migrate_volume(volume: str) -> None:
+    if volume != "migration_first":
+        get_json("volume", "require-user-version", volume, 2)
     migration = "UPDATE job SET duration = duration * 60; PRAGMA user_version = 2"
-    assert deployment.run_sql(volume, migration, "--user-version=2") == []
+    assert source.run_sql(volume, migration, "--user-version=2") == []
+    get_json("volume", "require-user-version", volume, 2)
 
 
+def run_backup_command(*arguments: str) -> None:
+    environment = {
+        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{bucket.server_port}",
+        "AWS_REGION": "test",
+        "AWS_ACCESS_KEY_ID": "dummy",
+        "AWS_SECRET_ACCESS_KEY": "dummy",
+    }
+    run_lazypage("backup", *arguments, "s3://bucket/backup", environment=environment, check=True)
+
+
+bucket = start_s3_mock()
+bucket.RequestHandlerClass = DelayingHandler
 source = Deployment()
 assert source.start_machines("--bootstrap")
-for index in range(LEADING_VOLUME_COUNT):
-    source.run_client("volume", "create", f"a{index}", check=True)
-for volume in ("control", "migrated_during_backup"):
-    source.run_client("volume", "create", volume, check=True)
+for volume in VOLUMES:
+    get_json("volume", "create", volume)
     setup = "CREATE TABLE job(duration); INSERT INTO job VALUES (2); PRAGMA user_version = 1"
     assert source.run_sql(volume, setup) == []
-migrate_volume(source, "control")
+migrate_volume("control")
+get_json("gc", "control")
 
-backup_directory = source.create_path()
-command = [SCRIPT_DIRECTORY / "back-up-volumes", backup_directory]
-backup = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-assert backup.stdout and backup.stdout.readline().startswith("exported ")
-backup.send_signal(signal.SIGSTOP)  # The pause replaces the export of a large volume.
-try:
-    migrate_volume(source, "migrated_during_backup")
-finally:
-    backup.send_signal(signal.SIGCONT)
-backup.communicate(timeout=60)
+backup = start_call(run_backup_command, "run", "--once", "--target")
+assert put_started.wait(60)
+for volume in VOLUMES[1:]:
+    migrate_volume(volume)
+puts_enabled.set()
+backup.result(60)
 source.kill_machines()
-if backup.returncode:
-    check_result("the backup reports its failure", True, f"exit {backup.returncode}")
-    exit_with_status()
 
 target = Deployment()
 assert target.start_machines("--bootstrap")
-command = [SCRIPT_DIRECTORY / "restore-volumes", backup_directory]
-subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
-for volume in ("control", "migrated_during_backup"):
-    restored_rows = target.run_sql(volume, "SELECT duration FROM job")
-    flags = ("--mode=script", "--user-version=1")
-    outcome = target.run_sql(volume, "UPDATE job SET duration = 3", *flags)
-    rows = target.run_sql(volume, "SELECT duration FROM job")
+run_backup_command("restore", "--old-cluster-is-stopped", "--source")
+for volume in VOLUMES:
+    [[version]] = target.run_sql(volume, "PRAGMA user_version")
+    outcomes = [
+        target.run_sql(volume, "UPDATE job SET duration = 3", "--mode=script", flag)
+        for flag in ("--user-version=1", f"--user-version={version}")
+    ]
     check_result(
-        f"{volume}: a version 1 write does not change the migrated rows",
-        restored_rows == [[2]] or (rows == [[120]] and "SchemaOutdated" in outcome),
-        f"restored {restored_rows}, the write gave {outcome}, then {rows}",
+        f"{volume}: only a write for the restored schema commits",
+        outcomes[1] == [] and (version == 1 or "SchemaOutdated" in outcomes[0]),
+        f"user_version {version}: {outcomes}",
     )
 exit_with_status()

@@ -1,32 +1,21 @@
 """Input: two of three disks are lost. node1 is forced and runs alone, and the operator backs it up.
-Expected: (O12, O16) the survivor serves reads, so `back-up-volumes` exports its volume.
-Fault: the script names a snapshot, which a forced sole voter refuses since K291.
+Expected: (O12, O16) the survivor serves reads, so the backup has its volume.
+Fault: the backup script of 0.3.0 names a snapshot, which a forced sole voter refuses since K291.
 """
 
-import os
 import shutil
-import subprocess
 
-from support import (
-    EXECUTABLE,
-    check_result,
-    describe_exit,
-    exit_with_status,
-    run_lazypage,
-)
+from support import check_result, exit_with_status, run_lazypage
+from support.backup import count_backed_up_volumes
 from support.deployment import Deployment
 from support.manual_cluster import start_s3_endpoint
 
-os.environ["PATH"] = f"{EXECUTABLE.parent}:{os.environ['PATH']}"
 deployment = Deployment(s3_mock=start_s3_endpoint())
 
 
 def check_backup(name: str) -> None:
-    output_directory = deployment.create_path()
-    command = ["deploy/back-up-volumes", output_directory]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    is_complete = result.returncode == 0 and any(output_directory.glob("*.db"))
-    check_result(name, is_complete, describe_exit(result))
+    volume_count = count_backed_up_volumes(deployment.create_path())
+    check_result(name, volume_count == 1, volume_count)
 
 
 assert deployment.start_machines("--bootstrap")

@@ -1,18 +1,16 @@
 """Input: a cluster with shard_count = 8 has 8 volumes. Its servers are restarted with a cluster.toml
-that has shard_count = 4. The operator then runs deploy/back-up-volumes, and `volume create` for each name.
+that has shard_count = 4. The operator then runs a backup, and `volume create` for each name.
 Expected: the servers refuse the file or ignore the value, which is "fixed at creation". A backup that
 exits 0 has every volume (O16), an acknowledged row stays readable (B1), and a name has one volume.
-bb9feb3: the servers become ready. The backup exits 0 and writes SHA256SUMS without the volumes of shards 4
+bb9feb3: the servers become ready. The backup exits 0 without the volumes of shards 4
 to 7. Those give VolumeNotFound, and `volume create` makes a second volume with the same name, whose
 acknowledged rows cannot be read once shard_count is corrected.
-Requires: bash and jq.
 """
 
 import json
-import os
-import subprocess
 
-from support import EXECUTABLE, check_result, exit_with_status
+from support import check_result, exit_with_status
+from support.backup import count_backed_up_volumes
 from support.deployment import Deployment
 
 VOLUMES = [f"customer{index}" for index in range(8)]
@@ -27,16 +25,9 @@ def restart_servers(shard_count):
 
 
 def check_backup(label):
-    output_directory = deployment.directory / f"backup{deployment.shard_count}"
-    environment = {**os.environ, "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"}
-    command = ["deploy/back-up-volumes", output_directory]
-    exit_code = subprocess.run(command, env=environment, capture_output=True).returncode
-    file_count = len(list(output_directory.glob("*.db")))
-    check_result(
-        f"{label}: a successful backup has every volume",
-        exit_code != 0 or file_count == len(VOLUMES),
-        f"exit {exit_code}, {file_count} of {len(VOLUMES)} volumes",
-    )
+    volume_count = count_backed_up_volumes(deployment.create_path())
+    is_correct = volume_count in (None, len(VOLUMES))
+    check_result(f"{label}: a successful backup has every volume", is_correct, volume_count)
 
 
 assert deployment.start_machines("--bootstrap")

@@ -1,27 +1,21 @@
 """Input: `admin` is revoked in a backup. The operator restores it with a valid admin token of
 another name in client.toml. The issuer key has been rotated, or (control) is as new.
 Expected: the volume is restored (O17, O18).
-6876c5a: `restore-volumes` replaces the valid token by one from token-issuer.pem, which the nodes
+6876c5a: the restore script replaces the valid token by one from token-issuer.pem, which the nodes
 refuse. It imports nothing. bb9feb3 passes.
 """
 
-import os
 import re
-import subprocess
-from pathlib import Path
 
 from support import (
-    EXECUTABLE,
     check_result,
     describe_exit,
     exit_with_status,
     get_json,
     run_lazypage,
 )
+from support.backup import run_backup, run_restore
 from support.deployment import Deployment
-
-SCRIPT_DIRECTORY = Path("deploy").resolve()
-os.environ["PATH"] = f"{EXECUTABLE.parent}:{os.environ['PATH']}"
 
 
 def start_deployment(variant: str) -> Deployment:
@@ -45,13 +39,12 @@ source = start_deployment("control")
 source.run_client("volume", "create", "jobs", check=True)
 source.run_client("device", "revoke", "admin", check=True)
 backup_directory = source.create_path()
-subprocess.run([SCRIPT_DIRECTORY / "back-up-volumes", backup_directory], check=True)
+run_backup(backup_directory).check_returncode()
 source.kill_machines()
 
 for variant in ("control", "rotated key"):
     target = start_deployment(variant)
-    command = [SCRIPT_DIRECTORY / "restore-volumes", backup_directory]
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = run_restore(backup_directory)
     volumes = [volume["name"] for volume in get_json("volume", "list")["volumes"]]
     check_result(f"{variant}: the volume is restored", volumes == ["jobs"], describe_exit(result))
     target.kill_machines()

@@ -1,20 +1,16 @@
 """Input: the administrator's client.toml has leaked, so the operator creates an admin token with
 another name, and runs `device revoke admin`. A later backup is restored by the steps of
-deployment.md, with the client.toml that `cluster init` writes.
+backup.md, with the client.toml that `cluster init` writes.
 Expected: the volumes are restored, and `admin` stays revoked (O17, O18).
-bb9feb3: `cluster init` always uses the name `admin`. `restore-volumes` stops at "device "admin" cannot
+bb9feb3: `cluster init` always uses the name `admin`. The restore script stops at "device "admin" cannot
 revoke itself", and imports nothing, however often it is repeated.
 """
 
 import os
-import subprocess
-from pathlib import Path
 
-from support import EXECUTABLE, check_result, describe_exit, exit_with_status, get_json
+from support import check_result, describe_exit, exit_with_status, get_json
+from support.backup import run_backup, run_restore
 from support.deployment import Deployment
-
-SCRIPT_DIRECTORY = Path("deploy").resolve()
-os.environ["PATH"] = f"{EXECUTABLE.parent}:{os.environ['PATH']}"
 
 
 def create_operator_token() -> str:
@@ -28,14 +24,13 @@ for name, device in (("control: a tablet is revoked", "tablet"), ("admin is revo
     source.run_client("volume", "create", "jobs", check=True)
     source.run_client("device", "revoke", device, check=True)
     backup_directory = source.create_path()
-    subprocess.run([SCRIPT_DIRECTORY / "back-up-volumes", backup_directory], check=True)
+    run_backup(backup_directory).check_returncode()
     source.kill_machines()
     del os.environ["LAZYPAGE_TOKEN"]
 
     target = Deployment()
     assert target.start_machines("--bootstrap")
-    command = [SCRIPT_DIRECTORY / "restore-volumes", backup_directory]
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = run_restore(backup_directory)
     os.environ["LAZYPAGE_TOKEN"] = create_operator_token()
     volumes = [volume["name"] for volume in get_json("volume", "list")["volumes"]]
     revoked = [entry["device"] for entry in get_json("device", "list-revoked")["devices"]]

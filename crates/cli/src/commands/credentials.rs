@@ -156,7 +156,7 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
 }
 
 /// A configuration that is used with a weaker token does not lend that token its issuer key.
-fn load_admin_issuer(global: &GlobalArguments) -> Result<TokenIssuer> {
+pub fn load_admin_issuer(global: &GlobalArguments) -> Result<TokenIssuer> {
     let (key_directory, _) = global.load_admin_settings()?;
     let token = global.load_client_config()?.token;
     let claims = TokenVerifier::load(&key_directory)?.verify_token(&token, SystemTime::now())?;

@@ -71,6 +71,20 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
     }
     let shards =
         admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;
+    describe_rebuild(&shards, |counts| {
+        format!(
+            "{} {counts}. Lost: commits after each LSN, volumes created since their shard's \
+             checkpoint, all leases of volumes that are not deleted, and unfinished uploads.",
+            if is_dry_run { "a rebuild would recover" } else { "recovered" },
+        )
+    })
+}
+
+/// Merges the JSON reports of `shards`. `format_summary` gets the numbers of volumes as text.
+pub fn describe_rebuild(
+    shards: &[String],
+    format_summary: impl Fn(String) -> String,
+) -> Result<Report> {
     let shards = shards.iter().map(|json| serde_json::from_str(json));
     let shards = shards.collect::<Result<Vec<RebuildReport>, _>>()?;
 
@@ -78,13 +92,9 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
     let deleted_volumes = convert_volumes(&shards, |shard| &shard.deleted_volumes);
     let lease_count: u64 = shards.iter().map(|shard| shard.dropped_lease_count).sum();
     let upload_count: u64 = shards.iter().map(|shard| shard.dropped_upload_count).sum();
-    let text = format!(
-        "{} {} volume(s) and {} deleted one(s). Lost: commits after each LSN, volumes created since \
-         their shard's checkpoint, all leases of volumes that are not deleted, and unfinished uploads.",
-        if is_dry_run { "a rebuild would recover" } else { "recovered" },
-        volumes.len(),
-        deleted_volumes.len(),
-    );
+    let (volume_count, deleted_count) = (volumes.len(), deleted_volumes.len());
+    let text =
+        format_summary(format!("{volume_count} volume(s) and {deleted_count} deleted one(s)"));
     let json = json!({
         "deleted_volumes": deleted_volumes,
         "dropped_lease_count": lease_count,
@@ -129,7 +139,7 @@ fn report_failures(mut report: Report, failures: Vec<RebuildFailure>) -> Report 
         let error = error!(
             Corrupt,
             "not recovered: {}. Their remaining objects are kept. Remove the cause and repeat the \
-             rebuild, or pass --allow-damaged",
+             command, or pass --allow-damaged",
             lost_names.join(", ")
         );
         let failure = describe_failure(&error.into());

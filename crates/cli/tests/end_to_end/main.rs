@@ -6,6 +6,7 @@ mod transfer_load;
 mod forks;
 mod garbage_collection;
 
+mod backup;
 mod cluster_commands;
 mod conformance;
 mod copied_nodes;

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
 };
 
 use serde_json::Value;
@@ -14,7 +14,10 @@ const MANUAL: &str = include_str!("../../../../docs/operating/operations.md");
 
 /// Returns the status code and the whole response.
 pub fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u16, String) {
-    let address = cluster.get_process(process_name).unwrap().metrics_address;
+    send_get_request_to(cluster.get_process(process_name).unwrap().metrics_address, path)
+}
+
+pub fn send_get_request_to(address: SocketAddr, path: &str) -> (u16, String) {
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     let mut response = String::new();

@@ -76,7 +76,10 @@ impl Retry {
     }
 
     /// Returns `error` if the call must fail, and otherwise returns when it is time to try again.
-    pub fn recover_from(&mut self, engine: &Engine, error: Error) -> Result<()> {
+    pub fn recover_from(&mut self, engine: &Engine, mut error: Error) -> Result<()> {
+        if error.restore.is_some() {
+            error = engine.lock().state.follow_restore(error);
+        }
         if error.kind == ErrorKind::TokenExpired && self.refresh_count < MAX_REFRESH_COUNT {
             self.refresh_count += 1;
             let is_refreshed = engine.client.refresh_token(&self.token)?;

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::SnapshotInfo;
+use super::{BackupOperation, SnapshotInfo};
 use crate::{LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional};
 
 /// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, `FindSnapshot` needs
@@ -97,15 +97,24 @@ pub enum ClusterOperation {
     /// Replies with any number of `Volumes`.
     ListVolumes,
     /// Refuses the device's tokens from now on and frees its leases.
-    RevokeDevice { transaction_id: TransactionId, device: String },
+    RevokeDevice {
+        transaction_id: TransactionId,
+        device: String,
+    },
     /// Replies `Json` with the nodes, shards, leaders, lag, hot volumes and storage.
     Status,
     /// A change of nodes or stores, as the JSON that the placement controller defines.
-    ChangeTopology { transaction_id: TransactionId, json: String },
+    ChangeTopology {
+        transaction_id: TransactionId,
+        json: String,
+    },
     /// Makes this cluster the owner of its object storage. The sender asserts that the previous
     /// owner has stopped. Without `force`, it fails if that owner answers a challenge.
     /// `revoked_devices` is required for storage of release 0.1.0, which stored no revocation.
-    TakeOverStorage { force: bool, revoked_devices: Option<Vec<String>> },
+    TakeOverStorage {
+        force: bool,
+        revoked_devices: Option<Vec<String>>,
+    },
     /// After `TakeOverStorage`, adopts the volumes that a lost cluster left in object storage.
     /// Replies with one `Json` report per shard.
     Rebuild(RebuildOptions),
@@ -113,6 +122,7 @@ pub enum ClusterOperation {
     ListDeletedVolumes,
     /// Replies with any number of `Json`, each an array of device names.
     ListRevokedDevices,
+    Backup(BackupOperation),
 }
 
 /// How a rebuild treats the objects of the lost cluster.
@@ -140,6 +150,7 @@ pub enum AdminReply {
     DeletesDeferred {
         end_ms: u64,
     },
+    Bytes(bytes::Bytes),
 }
 
 /// The state of a volume.

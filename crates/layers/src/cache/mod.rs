@@ -33,7 +33,7 @@ use tokio::sync::Semaphore;
 use self::disk::DiskCache;
 pub use self::options::{CacheOptions, StorageStatistics};
 use crate::progress::record_completed_read;
-use crate::{Extent, LayerError, ObjectId, Result, StoredObject, create_object};
+use crate::{Extent, FallbackStorage, LayerError, ObjectId, Result, StoredObject, create_object};
 
 /// The most bytes in one request. Longer ranges are split into parallel requests.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
@@ -102,6 +102,7 @@ pub type LocalReader = Arc<dyn Fn(&str, Range<u64>) -> Option<Bytes> + Send + Sy
 
 pub(crate) struct BlockCache {
     pub local_reader: OnceLock<LocalReader>,
+    pub fallback: OnceLock<Arc<dyn FallbackStorage>>,
     pub pending_puts: pending_puts::PendingPuts<ObjectId>,
     local_read_count: AtomicU64,
     store: Arc<dyn ObjectStore>,
@@ -134,6 +135,7 @@ impl BlockCache {
             - options.get_older_page_bytes();
         Ok(Self {
             local_reader: OnceLock::new(),
+            fallback: OnceLock::new(),
             pending_puts: Default::default(),
             local_read_count: AtomicU64::new(0),
             store,
@@ -249,7 +251,8 @@ impl BlockCache {
         if self.iter_block_keys(extent).all(is_cached) {
             return Ok(self.read_extents(&[*extent]).await?.remove(0));
         }
-        let bytes = self.fetch_range(extent.object, extent.offset..extent.get_end()).await?;
+        let bytes =
+            self.fetch_range(extent.get_stored_object(), extent.offset..extent.get_end()).await?;
         record_completed_read();
         Ok(bytes)
     }
@@ -435,12 +438,29 @@ impl BlockCache {
         if end.saturating_sub(start).div_ceil(block_bytes) != run.block_count as u64 {
             return Err(LayerError::corrupt(format!("a read exceeds {object:?}")));
         }
-        let data = self.fetch_range(object.id, start..end).await?;
+        let data = self.fetch_range(object, start..end).await?;
         let blocks = run.iter_keys().zip(data.chunks(block_bytes as usize));
         Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
     }
 
-    async fn fetch_range(
+    /// Reads from the node's own storage, and after a failure from the fallback.
+    pub async fn fetch_range(&self, object: StoredObject, range: Range<u64>) -> Result<Bytes> {
+        let result = self.fetch_own_range(object.id, range.clone()).await;
+        match (&result, self.fallback.get()) {
+            // While one store is silent, `lazypage store` cannot deny an object.
+            (Err(error), Some(fallback))
+                if matches!(error, LayerError::ObjectMissing(_)) || fallback.is_known() =>
+            {
+                let _permit = self.request_permits.acquire().await.map_err(LayerError::storage)?;
+                let read = fallback.read_range(object, range);
+                let read = tokio::time::timeout(self.options.request_timeout, read).await;
+                read.map_err(LayerError::storage)??.map_or(result, Ok)
+            }
+            _ => result,
+        }
+    }
+
+    async fn fetch_own_range(
         &self,
         object: ObjectId,
         Range { start, end }: Range<u64>,

@@ -15,6 +15,7 @@ use lazypage_shard::{Shard, Takeover};
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
+mod backup;
 mod location;
 mod ownership;
 mod revocations;
@@ -70,19 +71,15 @@ pub async fn run_cluster_operation(
         ClusterOperation::Status => {
             return send_json(sink, collect_status(node, request).await?).await;
         }
+        ClusterOperation::Backup(operation) => {
+            return Box::pin(backup::run_backup_operation(node, request, operation, sink)).await;
+        }
         ClusterOperation::ListVolumes
         | ClusterOperation::ListDeletedVolumes
         | ClusterOperation::TakeOverStorage { .. }
         | ClusterOperation::Rebuild(_) => {}
     }
-    let mut replies = stream::iter(0..node.topology.get_shard_count())
-        .map(|shard_id| send_shard_request(node, shard_id, request))
-        .buffered(SHARDS_IN_FLIGHT);
-    while let Some(replies) = replies.next().await {
-        for reply in replies? {
-            sink.send_frame(&Frame::Admin(reply)).await?;
-        }
-    }
+    send_to_all_shards(node, request, sink).await?;
     match operation {
         ClusterOperation::TakeOverStorage { force, revoked_devices } => {
             let takeover = Takeover { force: *force, revoked_devices: revoked_devices.as_deref() };
@@ -98,12 +95,30 @@ pub async fn run_cluster_operation(
     }
 }
 
+/// Has the leader of each shard serve its part of `request`, and relays the replies in order.
+async fn send_to_all_shards(
+    node: &Node,
+    request: &AuthorizedRequest,
+    sink: &FrameSink,
+) -> Result<()> {
+    let mut replies = stream::iter(0..node.topology.get_shard_count())
+        .map(|shard_id| send_shard_request(node, shard_id, request))
+        .buffered(SHARDS_IN_FLIGHT);
+    while let Some(replies) = replies.next().await {
+        for reply in replies? {
+            sink.send_frame(&Frame::Admin(reply)).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Probes object storage, follows its owner, throttles compaction, repairs the names of forks and prunes
 /// the disk cache, until it is dropped.
 pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
     tokio::join!(
         run_ownership_monitor(node, location),
         follow_revocations(node),
+        backup::load_restore_source(node),
         throttle_compaction(node),
         crate::names::run_name_repair(node),
         lazypage_shard::run_cache_pruning(&node.layer_store, || node.topology.list_shards())
@@ -178,6 +193,9 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
             // No volume is adopted before its leader knows the revoked devices.
             revocations::refresh_topology(node).await?;
             send_json(sink, json!(shard.rebuild_from_object_storage(*options).await?)).await
+        }
+        ClusterOperation::Backup(operation) => {
+            Box::pin(backup::run_backup_part(context, operation)).await
         }
         ClusterOperation::Status => send_json(sink, describe_shard(context).await).await,
         ClusterOperation::ChangeTopology { .. } | ClusterOperation::ListRevokedDevices => Ok(()),

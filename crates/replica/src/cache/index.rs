@@ -94,6 +94,11 @@ impl Index {
         }
     }
 
+    /// Returns the newest snapshot in which any entry is known to be visible.
+    pub fn find_highest_lsn(&self) -> Lsn {
+        self.entries.iter().map(|(_, entry)| self.resolve_lsn(entry.validity)).max().unwrap_or(0)
+    }
+
     pub fn get_slot(&self, key: PageVersion) -> Option<u32> {
         self.entries.get(key).map(|entry| entry.slot)
     }

@@ -92,7 +92,7 @@ impl Device {
             return None;
         }
         let write = Write {
-            reference: WriteRef { id: earlier_id, ..entry.reference },
+            reference: WriteRef { id: earlier_id, ..entry.get_sent_reference() },
             digest: entry.digest,
             after: None,
             requires: Vec::new(),
@@ -134,7 +134,7 @@ impl Device {
         }
         let entry = self.state.iterate_undecided_entries().next()?.clone();
         let age = self.state.find_write_age(&entry, platform.get_unix_time_ms());
-        let operation = Operation::FindOutcome(entry.reference, Some(entry.digest), age);
+        let operation = Operation::FindOutcome(entry.get_sent_reference(), Some(entry.digest), age);
         Some(self.register_lookup(&entry, Purpose::Refusal, operation))
     }
 

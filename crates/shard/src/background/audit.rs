@@ -11,7 +11,6 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::list_layer_objects;
 use crate::{Shard, checkpoint::list_checkpoints};
 
 /// For this long after an audit, requests get its result.
@@ -83,9 +82,10 @@ impl Shard {
         let stored_id =
             self.background.committed_checkpoint.borrow().as_ref().map(|summary| summary.id);
         let checkpoint_id = stored_id.max(*self.group.get_state_machine().loaded_checkpoint.lock());
-        let mut layer_ids = BTreeSet::from_iter(self.list_referenced_objects());
+        let referenced = self.collect_referenced_objects();
+        let mut layer_ids = BTreeSet::from_iter(referenced.iter().map(|object| object.id));
         if !layer_ids.is_empty() {
-            let listed = list_layer_objects(&*self.object_store, self.id).await?;
+            let listed = self.list_readable_objects(&referenced).await?;
             layer_ids.retain(|id| !listed.contains_key(id));
         }
         // One listing can miss both a new checkpoint and the one that it replaces.

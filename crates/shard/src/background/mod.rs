@@ -126,6 +126,11 @@ impl Shard {
         self.background.requested_checkpoint.run_step(step).await
     }
 
+    /// Starts another sweep by the last committed checkpoint.
+    pub(crate) fn repeat_sweep(&self) {
+        self.background.committed_checkpoint.send_modify(|_| {});
+    }
+
     /// Stores an object of one byte, which the sweep deletes.
     pub async fn put_probe_object(&self) -> Result<()> {
         let names = self.reserve_names().await?;
@@ -159,8 +164,8 @@ impl Shard {
         for (&step, tracker) in self.background.faults.lock().iter() {
             // A damaged volume, a rebuild that is due or a late sweep leaves the node usable.
             faults.extend(tracker.get_lasting_fault().map(|error| {
-                let is_outage =
-                    error.kind.is_transient() && !matches!(step, "sweep" | "compaction");
+                let is_outage = error.kind.is_transient()
+                    && !matches!(step, "sweep" | "compaction" | "restore");
                 describe_fault(step, error, is_outage)
             }));
         }
@@ -181,6 +186,7 @@ impl Shard {
                     self.run_compaction_loop(term),
                     self.run_checkpoint_loop(term),
                     self.run_sweep_loop(),
+                    self.run_restore_loop(),
                     self.run_hot_page_loop(term),
                 )
             };
@@ -221,7 +227,7 @@ impl Shard {
     }
 
     /// Returns the value of a step. After an error, it reports that and waits before returning.
-    async fn finish_step<T>(&self, step: &'static str, result: Result<T>) -> Option<T> {
+    pub(crate) async fn finish_step<T>(&self, step: &'static str, result: Result<T>) -> Option<T> {
         let is_new = self.background.faults.lock().entry(step).or_default().record_result(&result);
         if let Err(error) = &result {
             if is_new {

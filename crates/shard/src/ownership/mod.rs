@@ -449,7 +449,7 @@ impl Ownership {
 }
 
 /// Names hash to shards, so a rebuild needs the lost cluster's number of shards.
-pub(crate) fn check_shard_count(lost_count: u32, own_count: u32) -> Result<()> {
+pub fn check_shard_count(lost_count: u32, own_count: u32) -> Result<()> {
     if lost_count != own_count {
         bail!(
             InvalidArgument,

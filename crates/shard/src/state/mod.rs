@@ -9,6 +9,7 @@ mod forks;
 mod names;
 mod periodic;
 mod released;
+mod restore;
 mod retention;
 mod slots;
 mod tail;
@@ -86,6 +87,8 @@ pub(crate) struct ShardHeader {
     adopted_ids: BTreeSet<VolumeId>,
     /// The digests of the names of deleted volumes that had a commit. An import to one is a restore.
     deleted_names: DeletedNames,
+    /// The digest of the captured state from which this cluster has restored the shard.
+    pub restored_state: Option<Digest>,
     #[serde(with = "lazypage_core::format::Required::<96>")]
     pub name_directory: names::NameDirectory,
 }
@@ -253,9 +256,7 @@ impl ShardState {
         }
         match (self.indexes.names.get(name), reference.id) {
             (Some(&id), None) => self.get_volume(id),
-            (Some(id), Some(expected_id)) => {
-                bail!(VolumeRecreated, "volume {name:?} now has the id {id}, not {expected_id}")
-            }
+            (Some(id), Some(expected_id)) => Err(self.volumes[id].describe_recreation(expected_id)),
             (None, _) if self.get_delegation(name).holder.is_some() => {
                 bail!(Unavailable, "the name {name:?} was delegated to another shard meanwhile")
             }
@@ -360,6 +361,9 @@ impl ShardState {
             }
             Operation::RaiseNameFence => self.header.name_directory.fence += 1,
             Operation::SetDelegation(name, delegation) => self.set_delegation(name, delegation)?,
+            Operation::BeginRestore { generation, state_digest } => {
+                self.begin_restore(generation, state_digest)?;
+            }
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation, report } => {
                 self.header.rebuild_report = Some(report);

@@ -197,6 +197,7 @@ impl From<ShardHeader> for super::ShardHeader {
     fn from(header: ShardHeader) -> Self {
         Self {
             name_directory: Default::default(),
+            restored_state: None,
             deleted_names: Default::default(),
             adopted_ids: Default::default(),
             time: header.time,

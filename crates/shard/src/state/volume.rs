@@ -19,8 +19,8 @@ use lazypage_layers::{Extent, Layer, Manifest, ObjectId, PageTable};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    devices::Devices, floor::round_deadline, retention::Retention, slots::RowidSlots, tail::Tail,
-    values::StagedValues,
+    devices::Devices, floor::round_deadline, restore::Predecessor, retention::Retention,
+    slots::RowidSlots, tail::Tail, values::StagedValues,
 };
 use crate::{
     VolumeHead,
@@ -47,7 +47,7 @@ pub(crate) struct Deletion {
     /// When the volume is purged.
     pub deadline_ms: u64,
     /// The undelete that may have taken effect after any checkpoint that has this id.
-    undelete_id: Option<TransactionId>,
+    pub(super) undelete_id: Option<TransactionId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +71,8 @@ pub(crate) struct Volume {
     pub key_catalog: KeyCatalog,
     /// See [`VolumeInfo::first_undated_lsn`].
     pub first_undated_lsn: Option<Lsn>,
+    /// The volumes from whose backups it was restored, oldest first.
+    pub predecessors: Vec<Predecessor>,
     #[serde(with = "lazypage_core::format::Required::<88>")]
     pub fork_origin: Option<Box<super::forks::ForkOrigin>>,
     /// The id that the volume had when it was first forked. A rebuild does not change it.
@@ -182,14 +184,16 @@ impl Volume {
     }
 
     /// Derives a new id from the current one and `nonce`, and drops the leases and uploads, which
-    /// belong to devices that know the old id.
+    /// belong to devices that know the old id. A restore keeps the leases, since its devices resume.
     pub fn reissue_id(&mut self, nonce: &[u8]) {
+        if !self.is_prepared_for_restore() {
+            self.retention.release_matching_leases(|_| true);
+        }
         let head = &mut self.head.snapshot;
         head.volume_id = Self::derive_id(head.volume_id, nonce);
         if head.id.lsn == 0 {
             head.id = SnapshotId::create_initial(head.volume_id);
         }
-        self.retention.release_matching_leases(|_| true);
         self.drop_uploads();
         self.slots.skip_lost_slots();
         self.page_table = OnceLock::new();

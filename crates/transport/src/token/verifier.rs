@@ -180,6 +180,11 @@ impl KeySet {
     }
 }
 
+/// Returns the device that `token` names, whether or not it is valid.
+pub fn read_unverified_device(token: &str) -> Option<String> {
+    decode_part::<Claims>(token.split('.').nth(1)?).ok().map(|claims| claims.device)
+}
+
 fn decode_part<T: DeserializeOwned>(part: &str) -> Result<T> {
     let json = BASE64_URL_SAFE_NO_PAD.decode(part).map_err(build_error)?;
     serde_json::from_slice(&json).map_err(build_error)

@@ -1,0 +1,130 @@
+//! Captures one shard, and copies the objects of that state which the backup lacks.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lazypage_core::{
+    Digest, ErrorKind, Result, error,
+    wire::{BackupOperation, ClusterIdentity},
+};
+use lazypage_layers::StoredObject;
+use lazypage_shard::CaptureSummary;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{BackupProgress, Repository, read_time_ms, repository::run_blocking};
+
+/// An object has about 16 MiB at most, and is in memory while it is copied.
+const OBJECTS_IN_FLIGHT: usize = 12;
+/// The number of shards whose leaders encode their state at one time.
+const CAPTURES_IN_FLIGHT: usize = 8;
+
+/// The cluster that is backed up. Its methods block.
+pub trait ClusterSource: Send + Sync + 'static {
+    /// Sends [`BackupOperation::Identify`].
+    fn identify_cluster(&self) -> Result<ClusterIdentity>;
+    /// Sends `operation`, and returns the concatenation of its `Bytes` replies.
+    fn read_bytes(&self, operation: BackupOperation) -> Result<Bytes>;
+    /// Returns the names of the revoked devices.
+    fn list_revoked_devices(&self) -> Result<Vec<String>>;
+}
+
+/// A state whose objects are all in the backup.
+pub(crate) struct Capture {
+    /// The state has every commit from before this time.
+    pub time_ms: u64,
+    pub version: Digest,
+    /// Absent if the version was known.
+    pub state: Option<(Bytes, CaptureSummary)>,
+}
+
+pub(crate) struct Copier {
+    pub cluster: Arc<dyn ClusterSource>,
+    pub repository: Repository,
+    pub progress: Arc<BackupProgress>,
+    /// The objects that the backup is known to have.
+    pub stored_objects: Mutex<BTreeSet<StoredObject>>,
+    object_permits: Semaphore,
+    capture_permits: Semaphore,
+}
+
+impl Copier {
+    pub async fn open(
+        cluster: Arc<dyn ClusterSource>,
+        repository: Repository,
+        progress: Arc<BackupProgress>,
+    ) -> Result<Self> {
+        Ok(Self {
+            stored_objects: Mutex::new(repository.list_objects(None).await?),
+            object_permits: Semaphore::new(OBJECTS_IN_FLIGHT),
+            capture_permits: Semaphore::new(CAPTURES_IN_FLIGHT),
+            cluster,
+            repository,
+            progress,
+        })
+    }
+
+    async fn read_bytes(&self, operation: BackupOperation) -> Result<Bytes> {
+        let cluster = self.cluster.clone();
+        run_blocking(move || cluster.read_bytes(operation)).await
+    }
+
+    /// Captures the shard again until no object is collected before its copy. Each attempt needs only
+    /// the objects that were written since the previous one.
+    pub async fn copy_shard(
+        &self,
+        shard_id: u32,
+        known_version: Option<Digest>,
+    ) -> Result<Capture> {
+        loop {
+            let capture = self.capture_shard(shard_id, known_version).await?;
+            let Some((_, summary)) = &capture.state else { return Ok(capture) };
+            let absent =
+                Vec::from_iter(summary.objects.difference(&self.stored_objects.lock()).copied());
+            // The newest objects are the first to be compacted.
+            let mut copies = stream::iter(absent.into_iter().rev())
+                .map(|object| self.copy_object(shard_id, object))
+                .buffer_unordered(OBJECTS_IN_FLIGHT);
+            let mut is_complete = true;
+            while let Some(result) = copies.next().await {
+                match result {
+                    Err(error) if error.kind == ErrorKind::SnapshotExpired => is_complete = false,
+                    result => result?,
+                }
+            }
+            if is_complete {
+                return Ok(capture);
+            }
+            self.progress.repeated_capture_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    async fn capture_shard(&self, shard_id: u32, known_version: Option<Digest>) -> Result<Capture> {
+        let _permit = self.capture_permits.acquire().await;
+        let time_ms = read_time_ms();
+        let reply =
+            self.read_bytes(BackupOperation::CaptureShard { shard_id, known_version }).await?;
+        let (version, state) = (reply.split_first_chunk())
+            .ok_or_else(|| error!(Internal, "the capture of shard {shard_id} has no version"))?;
+        let (version, mut capture_state) = (Digest(*version), None);
+        if Some(version) != known_version {
+            capture_state = Some((reply.slice_ref(state), CaptureSummary::decode(state).await?));
+        }
+        Ok(Capture { time_ms, version, state: capture_state })
+    }
+
+    async fn copy_object(&self, shard_id: u32, object: StoredObject) -> Result<()> {
+        let _permit = self.object_permits.acquire().await;
+        let operation = BackupOperation::ReadObject { shard_id, object: object.to_backup_name() };
+        let content = self.read_bytes(operation).await?;
+        object.verify_content(&content)?;
+        self.repository.write_object(object, content).await?;
+        self.stored_objects.lock().insert(object);
+        self.progress.copied_bytes.fetch_add(object.length, Relaxed);
+        Ok(())
+    }
+}

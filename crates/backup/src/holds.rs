@@ -1,0 +1,77 @@
+//! Holds, which keep a restore point's states and objects while a restored cluster reads them.
+//!
+//! A restore creates its hold, and then checks that the point exists. An expiry deletes points, and then
+//! lists the holds. So the restore sees that its point is gone, or the expiry sees the hold.
+
+use lazypage_core::{Digest, Result, bail, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{Repository, RestorePoint, repository::get_point_path};
+
+/// A restored cluster's copy of its restore point.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The restored cluster.
+    pub cluster_id: Digest,
+    /// It may have expired since.
+    pub point: RestorePoint,
+}
+
+fn get_hold_path(cluster_id: Digest) -> String {
+    format!("holds/{cluster_id}")
+}
+
+impl Repository {
+    /// Returns the hold of the cluster `cluster_id`.
+    pub async fn read_hold(&self, cluster_id: Digest) -> Result<Option<Hold>> {
+        self.read_record(&get_hold_path(cluster_id)).await
+    }
+
+    /// Returns all holds.
+    pub async fn list_holds(&self) -> Result<Vec<Hold>> {
+        let mut holds = Vec::new();
+        for path in self.list_paths("holds").await? {
+            holds.extend(self.read_record::<Hold>(&path).await?);
+        }
+        holds.sort_by_key(|hold| hold.cluster_id);
+        Ok(holds)
+    }
+
+    /// Holds the newest restore point that was created at or before `time_ms`, for the cluster
+    /// `cluster_id` with `shard_count` shards. If that cluster has a hold, it returns its point.
+    pub async fn hold_point(
+        &self,
+        cluster_id: Digest,
+        shard_count: u32,
+        time_ms: u64,
+    ) -> Result<RestorePoint> {
+        loop {
+            if let Some(Hold { point, .. }) = self.read_hold(cluster_id).await? {
+                if point.created_at_ms > time_ms {
+                    bail!(
+                        InvalidArgument,
+                        "this cluster has begun to restore a later point; create a new cluster"
+                    );
+                }
+                return Ok(point);
+            }
+            let point = (self.find_point(time_ms).await?).ok_or_else(|| {
+                error!(SnapshotNotFound, "the backup has no restore point up to that time")
+            })?;
+            lazypage_shard::check_shard_count(point.cluster.shard_count, shard_count)?;
+            let hold = Hold { cluster_id, point };
+            if self.create_record(&get_hold_path(cluster_id), &hold).await? {
+                let path = get_point_path(hold.point.sequence);
+                if self.read_record::<RestorePoint>(&path).await?.is_some() {
+                    return Ok(hold.point);
+                }
+                self.release_hold(cluster_id).await?;
+            }
+        }
+    }
+
+    /// Lets the expiry delete what only the cluster `cluster_id` needed.
+    pub async fn release_hold(&self, cluster_id: Digest) -> Result<()> {
+        self.delete_paths(vec![get_hold_path(cluster_id)]).await
+    }
+}

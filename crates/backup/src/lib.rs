@@ -1,0 +1,37 @@
+//! A continuous copy of a cluster in a second bucket or a directory.
+//!
+//! | Prefix | Holds |
+//! | --- | --- |
+//! | `objects/` | The cluster's layer objects, named by id, length and hash |
+//! | `states/` | Captured shard states, whole or as deltas, and lists of revoked devices |
+//! | `points/` | Numbered restore points, each with one state for each shard |
+//! | `holds/` | For each restored cluster, the point that it still reads from |
+//!
+//! Invariants:
+//! - A point is created after everything that it refers to, and deleted before. So a writer may be
+//!   killed at any moment.
+//! - A point is created conditionally, under the number after the newest one that its writer has read
+//!   before its captures. So concurrent writers add points in the order of the cluster's history.
+//! - An object is deleted only if the remaining points prove that none of them, and no later one,
+//!   refers to it (`expiry`).
+//!
+//! `docs/operating/backup.md` has the procedures, and `journal/decisions/backup.md` the reasons.
+#![warn(missing_docs)]
+
+mod copier;
+mod expiry;
+mod holds;
+mod location;
+mod point;
+mod repository;
+mod restore_source;
+mod runner;
+mod state_codec;
+
+pub use copier::ClusterSource;
+pub use holds::Hold;
+pub use location::BackupLocation;
+pub use point::{RestorePoint, read_time_ms};
+pub use repository::Repository;
+pub use restore_source::{RestoreSource, SourceRecord};
+pub use runner::{BackupOptions, BackupProgress, run_backup};

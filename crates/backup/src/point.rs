@@ -1,0 +1,96 @@
+//! A restore point: one captured state of each shard, and the revoked devices.
+
+use std::{collections::BTreeSet, time::SystemTime};
+
+use lazypage_core::{VolumeId, wire::ClusterIdentity};
+use lazypage_layers::StoredObject;
+use lazypage_shard::CaptureSummary;
+use serde::{Deserialize, Serialize};
+
+/// Returns the Unix time in milliseconds.
+pub fn read_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// What one restore needs. Its times are Unix times on the clock of `backup run`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestorePoint {
+    /// Ascending from 1.
+    pub sequence: u64,
+    /// The cluster that it is a copy of.
+    pub cluster: ClusterIdentity,
+    /// It has no commit from after this time.
+    pub created_at_ms: u64,
+    pub(crate) shards: Vec<ShardEntry>,
+    /// The blob with the names of the revoked devices.
+    pub(crate) revocations: String,
+    /// It refers to an object that the previous point proves to be garbage, or has a lower watermark.
+    /// That happens after the cluster has returned to an earlier state.
+    pub(crate) is_discontinuous: bool,
+}
+
+/// One shard of a [`RestorePoint`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardEntry {
+    /// The state has every commit from before this time.
+    pub time_ms: u64,
+    /// The blob with a whole state.
+    pub base: String,
+    /// The blob with the difference from `base`.
+    pub delta: Option<String>,
+    /// The bytes that further deltas on `base` may take before a new base is stored.
+    pub delta_budget_bytes: u64,
+    pub volume_count: u64,
+    pub last_purged_id: Option<VolumeId>,
+}
+
+impl RestorePoint {
+    /// Returns the time before which it has every commit.
+    pub fn get_time_ms(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.time_ms).min().unwrap_or(0)
+    }
+
+    /// Returns the number of volumes, without deleted ones.
+    pub fn count_volumes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.volume_count).sum()
+    }
+
+    pub(crate) fn iter_blob_names(&self) -> impl Iterator<Item = &String> {
+        let states = self.shards.iter().flat_map(|shard| shard.delta.iter().chain([&shard.base]));
+        states.chain([&self.revocations])
+    }
+
+    /// Returns whether a volume was purged between this point and `next`.
+    pub(crate) fn precedes_purge(&self, next: &Self) -> bool {
+        let mut pairs = self.shards.iter().zip(&next.shards);
+        pairs.any(|(shard, next)| shard.last_purged_id != next.last_purged_id)
+    }
+}
+
+/// The objects of one restore point, with the watermarks of its shards.
+pub(crate) struct PointObjects {
+    pub referenced: BTreeSet<StoredObject>,
+    watermarks: Vec<Option<lazypage_layers::ObjectId>>,
+}
+
+impl PointObjects {
+    /// `summaries` has one item for each shard, in order.
+    pub fn collect<'a>(summaries: impl Iterator<Item = &'a CaptureSummary> + Clone) -> Self {
+        Self {
+            referenced: summaries.clone().flat_map(|summary| &summary.objects).copied().collect(),
+            watermarks: summaries.map(|summary| summary.watermark).collect(),
+        }
+    }
+
+    /// Returns whether neither this point nor a continuation of it refers to `object`.
+    pub fn is_garbage(&self, object: &StoredObject) -> bool {
+        let watermark = self.watermarks.get(object.id.shard as usize).copied().flatten();
+        Some(object.id) <= watermark && !self.referenced.contains(object)
+    }
+
+    /// Returns whether all garbage of `previous` is garbage of this point too.
+    pub fn is_continuation_of(&self, previous: &Self) -> bool {
+        self.watermarks.iter().zip(&previous.watermarks).all(|(new, old)| new >= old)
+            && !self.referenced.iter().any(|object| previous.is_garbage(object))
+    }
+}

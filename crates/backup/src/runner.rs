@@ -1,0 +1,353 @@
+//! `backup run`: in each round it copies every shard, and adds a restore point.
+//!
+//! The shards are copied independently. One that is slow or has no leader keeps its previous state in
+//! the new point, and does not delay the others.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lazypage_core::{
+    Digest, Error, ErrorKind, Result, bail, error, format::encode_value, wire::ClusterIdentity,
+};
+use lazypage_shard::CaptureSummary;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
+
+use crate::{
+    ClusterSource, Repository, RestorePoint,
+    copier::{Capture, Copier},
+    expiry::Expiry,
+    point::{PointObjects, ShardEntry},
+    read_time_ms,
+    repository::{READS_IN_FLIGHT, convert_join_error, get_point_path, run_blocking},
+    state_codec::compress_state,
+};
+
+/// After a failure, a continuous backup starts again after this long, or after its interval.
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+
+/// The settings of [`run_backup`].
+#[derive(Clone, Copy, Debug)]
+pub struct BackupOptions {
+    /// The time between the starts of two rounds. Without it, there is one round.
+    pub interval: Option<Duration>,
+    /// How long a restore point is kept after the next one.
+    pub retention: Duration,
+}
+
+/// The counters of a running backup.
+#[derive(Debug, Default)]
+pub struct BackupProgress {
+    /// The bytes of the objects and states that this process has stored.
+    pub copied_bytes: AtomicU64,
+    /// [`RestorePoint::get_time_ms`] of the newest point, or 0 if there is none.
+    pub point_time_ms: AtomicU64,
+    /// The captures that were repeated because an object had been collected.
+    pub repeated_capture_count: AtomicU64,
+    /// The failed steps.
+    pub error_count: AtomicU64,
+}
+
+impl BackupProgress {
+    fn report_error(&self, step: &str, error: &Error) {
+        self.error_count.fetch_add(1, Relaxed);
+        tracing::error!(step, %error, "a step of the backup failed; retrying");
+    }
+}
+
+/// Copies `cluster` to `repository`. Without an interval, it returns once a restore point has every
+/// commit from before the call. With one, it returns only an error that a retry cannot cure.
+pub async fn run_backup(
+    cluster: Arc<dyn ClusterSource>,
+    repository: Repository,
+    options: BackupOptions,
+    progress: Arc<BackupProgress>,
+) -> Result<()> {
+    loop {
+        let run = async {
+            let runner =
+                Runner::open(cluster.clone(), repository.clone(), options, progress.clone());
+            runner.await?.run_rounds().await
+        };
+        match (run.await, options.interval) {
+            // Another process has added a point.
+            (Err(error), _) if error.kind == ErrorKind::StaleSnapshot => {}
+            (Err(error), Some(interval)) if error.kind.is_transient() => {
+                progress.report_error("round", &error);
+                sleep(interval.min(MAX_RESTART_DELAY)).await;
+            }
+            (result, _) => return result,
+        }
+    }
+}
+
+/// What the runner knows about one shard.
+#[derive(Default)]
+struct ShardSlot {
+    is_copying: bool,
+    /// That of the last capture.
+    version: Option<Digest>,
+    /// The last capture's state, until it is stored.
+    new_state: Option<Bytes>,
+    /// Absent until the shard has been captured once.
+    summary: Option<CaptureSummary>,
+    entry: ShardEntry,
+    /// The uncompressed content of `entry.base`.
+    base: Bytes,
+}
+
+impl ShardSlot {
+    async fn load(repository: &Repository, entry: ShardEntry) -> Result<Self> {
+        let (base, state) = repository.read_base_and_state(&entry).await?;
+        let summary = Some(CaptureSummary::decode(&state).await?);
+        Ok(Self { summary, entry, base, ..Self::default() })
+    }
+
+    fn apply_capture(&mut self, Capture { time_ms, version, state }: Capture) {
+        (self.entry.time_ms, self.version) = (time_ms, Some(version));
+        if let Some((state, summary)) = state {
+            self.entry.volume_count = summary.volume_count;
+            self.entry.last_purged_id = summary.last_purged_id;
+            (self.new_state, self.summary) = (Some(state), Some(summary));
+        }
+    }
+
+    /// Stores the new state as a delta, until the deltas on one base have cost as much as that base.
+    async fn store_state(&mut self, copier: &Copier, sequence: u64) -> Result<()> {
+        let Some(state) = self.new_state.take() else { return Ok(()) };
+        let is_delta = self.entry.delta_budget_bytes > 0;
+        let (input, base) =
+            (state.clone(), if is_delta { self.base.clone() } else { Bytes::new() });
+        let blob = run_blocking(move || Ok(compress_state(&input, &base)?)).await?;
+        let byte_count = blob.len() as u64;
+        let name = copier.repository.write_blob(sequence, blob).await?;
+        copier.progress.copied_bytes.fetch_add(byte_count, Relaxed);
+        let entry = &mut self.entry;
+        if is_delta {
+            entry.delta = Some(name);
+            entry.delta_budget_bytes = entry.delta_budget_bytes.saturating_sub(byte_count);
+        } else {
+            (entry.base, entry.delta, entry.delta_budget_bytes) = (name, None, byte_count);
+            self.base = state;
+        }
+        Ok(())
+    }
+}
+
+/// Dropping it cancels its tasks. After a failure it is dropped, and its state is read again.
+struct Runner {
+    copier: Arc<Copier>,
+    options: BackupOptions,
+    cluster: ClusterIdentity,
+    shards: Vec<ShardSlot>,
+    /// The sequence of the newest point, or 0.
+    sequence: u64,
+    /// Absent if there is no point, or if it is damaged.
+    newest_objects: Option<PointObjects>,
+    /// The revoked devices of the last point that this runner has added, and their blob.
+    revocations: Option<(Vec<String>, String)>,
+    copies: JoinSet<(usize, Result<Capture>)>,
+    /// Holds at most one task.
+    expiry_task: JoinSet<(Expiry, Result<()>)>,
+}
+
+fn collect_objects(shards: &[ShardSlot]) -> Option<PointObjects> {
+    let summaries: Option<Vec<_>> = shards.iter().map(|shard| shard.summary.as_ref()).collect();
+    Some(PointObjects::collect(summaries?.into_iter()))
+}
+
+impl Runner {
+    async fn open(
+        source: Arc<dyn ClusterSource>,
+        repository: Repository,
+        options: BackupOptions,
+        progress: Arc<BackupProgress>,
+    ) -> Result<Self> {
+        let newest = repository.find_point(u64::MAX).await?;
+        progress.point_time_ms.store(newest.as_ref().map_or(0, RestorePoint::get_time_ms), Relaxed);
+        let identified = source.clone();
+        let cluster = run_blocking(move || identified.identify_cluster()).await?;
+        let mut shards = Vec::from_iter((0..cluster.shard_count).map(|_| ShardSlot::default()));
+        if let Some(point) = &newest {
+            if point.cluster != cluster && repository.read_hold(cluster.cluster_id).await?.is_none()
+            {
+                bail!(
+                    InvalidArgument,
+                    "the target holds the backup of cluster {}, but this is cluster {}; use another \
+                     prefix or directory",
+                    point.cluster.cluster_id,
+                    cluster.cluster_id
+                );
+            }
+            let loads =
+                stream::iter(point.shards.clone()).map(|entry| ShardSlot::load(&repository, entry));
+            match loads.buffered(READS_IN_FLIGHT).try_collect().await {
+                // The next point then refers to none of its blobs.
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    progress.report_error("load", &error)
+                }
+                result => shards = result?,
+            }
+        }
+        Ok(Self {
+            copier: Arc::new(Copier::open(source, repository, progress).await?),
+            options,
+            cluster,
+            newest_objects: collect_objects(&shards),
+            shards,
+            sequence: newest.map_or(0, |point| point.sequence),
+            revocations: None,
+            copies: JoinSet::new(),
+            expiry_task: JoinSet::new(),
+        })
+    }
+
+    async fn run_rounds(mut self) -> Result<()> {
+        let Some(interval) = self.options.interval else {
+            self.start_copies();
+            self.wait_for_copies().await?;
+            let revoked_devices = self.list_revoked_devices().await?;
+            self.add_point(revoked_devices).await?;
+            self.start_expiry(Expiry::default());
+            return self.wait_for_expiry().await.map(drop);
+        };
+        loop {
+            let start_time = Instant::now();
+            while let Some(joined) = self.copies.try_join_next() {
+                self.finish_copy(joined.map_err(convert_join_error)?)?;
+            }
+            self.start_copies();
+            timeout_at(start_time + interval / 2, self.wait_for_copies())
+                .await
+                .unwrap_or(Ok(()))?;
+            match self.list_revoked_devices().await {
+                Ok(revoked_devices) => self.add_point(revoked_devices).await?,
+                Err(error) => self.tolerate_error("revocations", error)?,
+            }
+            // An expiry that is still running continues.
+            if let Ok(expiry) = timeout_at(Instant::now(), self.wait_for_expiry()).await {
+                self.start_expiry(expiry?);
+            }
+            sleep_until(start_time + interval).await;
+        }
+    }
+
+    /// A continuous backup goes on after a failure of one step, unless its token is refused.
+    fn tolerate_error(&self, step: &str, error: Error) -> Result<()> {
+        if self.options.interval.is_none()
+            || matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::TokenExpired)
+        {
+            return Err(error);
+        }
+        self.copier.progress.report_error(step, &error);
+        Ok(())
+    }
+
+    fn start_copies(&mut self) {
+        for (index, shard) in self.shards.iter_mut().enumerate() {
+            if !std::mem::replace(&mut shard.is_copying, true) {
+                let (copier, version) = (self.copier.clone(), shard.version);
+                self.copies
+                    .spawn(async move { (index, copier.copy_shard(index as u32, version).await) });
+            }
+        }
+    }
+
+    async fn wait_for_copies(&mut self) -> Result<()> {
+        while let Some(joined) = self.copies.join_next().await {
+            self.finish_copy(joined.map_err(convert_join_error)?)?;
+        }
+        Ok(())
+    }
+
+    fn finish_copy(&mut self, (index, result): (usize, Result<Capture>)) -> Result<()> {
+        self.shards[index].is_copying = false;
+        match result {
+            Ok(capture) => self.shards[index].apply_capture(capture),
+            Err(error) => self.tolerate_error(&format!("shard {index}"), error)?,
+        }
+        Ok(())
+    }
+
+    async fn list_revoked_devices(&self) -> Result<Vec<String>> {
+        let source = self.copier.cluster.clone();
+        run_blocking(move || source.list_revoked_devices()).await
+    }
+
+    /// Adds no point until each shard has been captured once.
+    async fn add_point(&mut self, revoked_devices: Vec<String>) -> Result<()> {
+        let Some(objects) = collect_objects(&self.shards) else { return Ok(()) };
+        let (copier, sequence) = (self.copier.clone(), self.sequence + 1);
+        // A new cluster may have taken the address of this one since the runner started.
+        let source = copier.cluster.clone();
+        if run_blocking(move || source.identify_cluster()).await? != self.cluster {
+            return Err(describe_stale_runner());
+        }
+        let is_discontinuous =
+            !self.newest_objects.as_ref().is_some_and(|newest| objects.is_continuation_of(newest));
+        if is_discontinuous {
+            // The expiry may be deleting an object that this point refers to again.
+            self.wait_for_expiry().await?;
+        }
+        let is_stored = |object| copier.stored_objects.lock().contains(object);
+        if is_discontinuous && !objects.referenced.iter().all(is_stored) {
+            return Err(describe_stale_runner());
+        }
+        stream::iter(&mut self.shards)
+            .map(Ok)
+            .try_for_each_concurrent(READS_IN_FLIGHT, |shard| shard.store_state(&copier, sequence))
+            .await?;
+        let repository = &copier.repository;
+        let revocations = match self.revocations.take() {
+            Some((devices, name)) if devices == revoked_devices => name,
+            _ => repository.write_blob(sequence, encode_value(&revoked_devices)).await?,
+        };
+        self.revocations = Some((revoked_devices, revocations.clone()));
+        let point = RestorePoint {
+            sequence,
+            cluster: self.cluster,
+            created_at_ms: read_time_ms(),
+            shards: self.shards.iter().map(|shard| shard.entry.clone()).collect(),
+            revocations,
+            is_discontinuous,
+        };
+        // The expiry of another process may have freed the sequence, if this one was paused.
+        if repository.list_sequences().await?.last().is_some_and(|last| *last >= sequence)
+            || !repository.create_record(&get_point_path(sequence), &point).await?
+        {
+            return Err(describe_stale_runner());
+        }
+        copier.progress.point_time_ms.store(point.get_time_ms(), Relaxed);
+        (self.sequence, self.newest_objects) = (sequence, Some(objects));
+        Ok(())
+    }
+
+    fn start_expiry(&mut self, mut expiry: Expiry) {
+        let (copier, retention) = (self.copier.clone(), self.options.retention);
+        self.expiry_task.spawn(async move {
+            let Copier { repository, stored_objects, .. } = &*copier;
+            let result =
+                expiry.delete_expired(repository, stored_objects, retention, read_time_ms()).await;
+            (expiry, result)
+        });
+    }
+
+    async fn wait_for_expiry(&mut self) -> Result<Expiry> {
+        let Some(joined) = self.expiry_task.join_next().await else { return Ok(Expiry::default()) };
+        let (expiry, result) = joined.map_err(convert_join_error)?;
+        result.or_else(|error| self.tolerate_error("expiry", error)).map(|()| expiry)
+    }
+}
+
+fn describe_stale_runner() -> Error {
+    error!(StaleSnapshot, "the backup or the cluster has changed since this round began")
+}

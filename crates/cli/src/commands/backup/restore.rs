@@ -1,0 +1,187 @@
+//! `backup restore` and `backup release`.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use lazypage_backup::{ClusterSource, Repository, SourceRecord};
+use lazypage_client::{Client, admin::Admin};
+use lazypage_core::{
+    Access, Digest, error,
+    wire::{BackupOperation, RebuildOptions},
+};
+use lazypage_transport::{ClientConfig, token::ALL_VOLUMES};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use super::{Cluster, CredentialArguments};
+use crate::{
+    commands::{
+        credentials::load_admin_issuer, rebuild::describe_rebuild, snapshot_choice::parse_time,
+    },
+    context::GlobalArguments,
+    output::{Report, format_time},
+};
+
+const TEMPORARY_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+const COPY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each poll lists all objects, so the pause after it is at least this multiple of its duration.
+const COPY_POLL_PAUSE_RATIO: u32 = 10;
+
+#[derive(Args)]
+struct SourceArguments {
+    /// The --target of `backup run`. Every node must be able to read it
+    #[arg(long, value_name = "URL")]
+    source: String,
+    #[command(flatten)]
+    credentials: CredentialArguments,
+}
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    location: SourceArguments,
+    /// Declare that no device can reach the cluster that was backed up
+    #[arg(long, required = true)]
+    old_cluster_is_stopped: bool,
+    /// Use the newest restore point at or before this time: RFC 3339, or a duration before now
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<SystemTime>,
+    /// Read every page of the backup first, and check its checksum
+    #[arg(long)]
+    verify: bool,
+    /// Also restore the volumes that lack an object; a read of a lost page fails
+    #[arg(long)]
+    allow_damaged: bool,
+}
+
+#[derive(Args)]
+pub struct ReleaseArguments {
+    #[command(flatten)]
+    location: SourceArguments,
+    /// Declare that this cluster, from `backup status`, will never run again [default: wait until the cluster in --config has copied its pages]
+    #[arg(long, value_name = "ID")]
+    destroyed_cluster: Option<Digest>,
+}
+
+pub fn restore_cluster(
+    runtime: &Runtime,
+    global: &GlobalArguments,
+    arguments: &RestoreArguments,
+) -> Result<Report> {
+    let location = arguments.location.credentials.parse_url(&arguments.location.source)?;
+    let repository = Repository::open(&location)?;
+    let time_ms = arguments.at.map_or(u64::MAX, |time| {
+        time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    });
+    let mut revoked_devices = Vec::new();
+    // A repeated restore has already revoked these.
+    if let Ok(Some(point)) = runtime.block_on(repository.find_point(time_ms)) {
+        revoked_devices =
+            runtime.block_on(repository.read_revoked_devices(&point)).unwrap_or_default();
+    }
+    let cluster = Cluster(connect_unrevoked_admin(global, &revoked_devices)?);
+    let (identity, admin) = (cluster.identify_cluster()?, &cluster.0);
+    admin.run_backup_step::<()>(BackupOperation::CheckRestore)?;
+    let point = runtime.block_on(repository.hold_point(
+        identity.cluster_id,
+        identity.shard_count,
+        time_ms,
+    ))?;
+    let revoked_devices = runtime.block_on(repository.read_revoked_devices(&point))?;
+    let source = serde_json::to_string(&SourceRecord { location, hold_id: identity.cluster_id })?;
+    admin.run_backup_step::<()>(BackupOperation::StageRestore { source })?;
+    // The cluster owns its storage already, so this only imports the revocations.
+    admin.take_over_storage(false, Some(revoked_devices))?;
+    let RestoreArguments { verify, allow_damaged, .. } = *arguments;
+    let options = RebuildOptions { is_dry_run: false, skip_checksums: !verify, allow_damaged };
+    let time = format_time(point.get_time_ms());
+    describe_rebuild(&admin.rebuild_volumes(options)?, |counts| {
+        format!(
+            "restored {counts}, with every commit from before {time}. The cluster reads from the \
+             backup until it has copied their pages: run `lazypage backup release` to wait for that."
+        )
+    })
+    .map(|mut report| {
+        report.json["time"] = json!(time);
+        report
+    })
+}
+
+/// `cluster init` names its token `admin`. If the backup revokes the token in use, the restore signs
+/// one with another name.
+fn connect_unrevoked_admin(global: &GlobalArguments, revoked_devices: &[String]) -> Result<Admin> {
+    let config = global.load_client_config()?;
+    let device = lazypage_transport::token::read_unverified_device(&config.token);
+    let Some(device) = device.filter(|device| revoked_devices.contains(device)) else {
+        return global.connect_admin();
+    };
+    let issuer = load_admin_issuer(global).with_context(|| {
+        format!("the backup revokes {device:?}; use an admin token with another name")
+    })?;
+    eprintln!(
+        "warning: the backup revokes {device:?}; from now on, use an admin token with another name"
+    );
+    let name = format!("restore-{}", Digest(rand::random()));
+    let token = lazypage_cluster::issue_token(
+        &issuer,
+        &name,
+        &[ALL_VOLUMES],
+        Access::Admin,
+        TEMPORARY_TOKEN_LIFETIME,
+    )?;
+    Ok(Client::connect(&ClientConfig { token, ..config })?.with_timeout(global.timeout).get_admin())
+}
+
+pub fn release_hold(
+    runtime: &Runtime,
+    global: &GlobalArguments,
+    arguments: &ReleaseArguments,
+) -> Result<Report> {
+    let location = arguments.location.credentials.parse_url(&arguments.location.source)?;
+    let repository = Repository::open(&location)?;
+    let cluster_id = match arguments.destroyed_cluster {
+        Some(cluster_id) => cluster_id,
+        None => {
+            let cluster = Cluster(global.connect_admin()?);
+            wait_for_copy(&cluster.0, global.timeout)?;
+            let hold_id = cluster.0.run_backup_step(BackupOperation::FindHold)?.pop();
+            cluster.0.run_backup_step::<()>(BackupOperation::FinishRestore)?;
+            hold_id.unwrap_or(cluster.identify_cluster()?.cluster_id)
+        }
+    };
+    let had_hold = runtime.block_on(repository.read_hold(cluster_id))?.is_some();
+    ensure!(
+        had_hold || arguments.destroyed_cluster.is_none(),
+        "cluster {cluster_id} has no hold on this backup"
+    );
+    runtime.block_on(repository.release_hold(cluster_id))?;
+    let json = json!({ "cluster_id": cluster_id.to_string(), "had_hold": had_hold });
+    Ok(Report::new(json, format!("cluster {cluster_id} has no hold on the backup now")))
+}
+
+/// Waits until the cluster has all its objects. It fails after `timeout` without progress.
+fn wait_for_copy(admin: &Admin, timeout: Duration) -> Result<()> {
+    let (mut min_bytes, mut progress_time) = (u64::MAX, Instant::now());
+    loop {
+        let start_time = Instant::now();
+        let counts = admin.run_backup_step::<u64>(BackupOperation::CountUncopiedBytes)?;
+        match counts.into_iter().sum() {
+            0 => return Ok(()),
+            byte_count if byte_count < min_bytes => {
+                eprintln!("{byte_count} bytes remain to be copied");
+                (min_bytes, progress_time) = (byte_count, Instant::now());
+            }
+            byte_count if progress_time.elapsed() >= timeout => {
+                let advice = "see storage_faults in `lazypage cluster status`";
+                return Err(error!(
+                    Unavailable,
+                    "the copy of {byte_count} bytes has stalled; {advice}"
+                )
+                .into());
+            }
+            _ => {}
+        }
+        std::thread::sleep(COPY_POLL_INTERVAL.max(start_time.elapsed() * COPY_POLL_PAUSE_RATIO));
+    }
+}
