@@ -3,6 +3,7 @@
 mod early_rows;
 mod own_writes;
 mod prediction;
+mod refresh;
 
 use std::time::Duration;
 

@@ -110,8 +110,8 @@ pub async fn run_exchange(
         retryable_count as u64,
         MAX_RETRYABLE_WRITE_COUNT as u64,
     )?;
-    let mut refused_writes = Vec::new();
-    if !writes.is_empty() || reservation.is_some() {
+    let (mut refused_writes, has_writes) = (Vec::new(), !writes.is_empty());
+    if has_writes || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
         let references = Vec::from_iter(writes.iter().map(|write| write.reference));
         let ids = references.iter().map(|reference| reference.id).collect();
@@ -229,7 +229,7 @@ pub async fn run_exchange(
             if let Some(known) = known_snapshot.filter(|known| Some(*known) != sync.from) {
                 check_ancestor(&view, known).await?;
             }
-            send_sync(context, &view, slot, sync).await
+            send_sync(context, &view, slot, sync, has_writes).await
         }
         None => Ok(()),
     }
@@ -291,6 +291,7 @@ async fn send_sync(
     view: &SnapshotView,
     rowid_slot: Option<u32>,
     sync: SyncRequest,
+    follows_writes: bool,
 ) -> Result<()> {
     let info = view.get_info();
     if let Some(from) = sync.from {
@@ -317,7 +318,8 @@ async fn send_sync(
             context.sink.send_frame(&Frame::Changes { since, until: info.id.lsn, pages }).await?;
         }
     }
-    send_prefetch(context, view, sync.prefetch).await
+    // A device that writes continuously syncs so often that most refreshed pages would stay unused.
+    send_prefetch(context, view, sync.prefetch, !follows_writes).await
 }
 
 /// Fails if the device's snapshot is not in this volume's history, as after all servers were

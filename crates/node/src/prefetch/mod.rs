@@ -1,6 +1,7 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
 mod predictions;
+mod refresh;
 mod rows;
 mod sender;
 
@@ -14,7 +15,7 @@ use lazypage_core::{
 use lazypage_executor::{RunMode, RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
-use self::{predictions::trace_predictions, sender::PageSender};
+use self::{predictions::trace_predictions, refresh::collect_refreshed_pages, sender::PageSender};
 use crate::{
     context::Context,
     request::load_prefetch,
@@ -32,11 +33,13 @@ const MAX_REQUEST_TIME: Duration = Duration::from_secs(10);
 /// for pages that are nearly empty.
 const MAX_COUNTED_COMPRESSION_RATIO: usize = 4;
 
-/// Sends the reply to `prefetch` at the snapshot `view`.
+/// Sends the reply to `prefetch` at the snapshot `view`. With `refreshes_held_pages`, it may add held
+/// pages that have changed although no script reads them.
 pub async fn send_prefetch(
     context: &Context<'_>,
     view: &SnapshotView,
     prefetch: Prefetch,
+    refreshes_held_pages: bool,
 ) -> Result<()> {
     let Prefetch {
         held,
@@ -90,7 +93,12 @@ pub async fn send_prefetch(
             metrics::counter!("lazypage_early_results_total").increment(1);
             sink.send_encoded(frame).await?;
         }
-        is_complete = sender.send_pages(&indexes).await? && results.is_complete;
+        let optional_pages = match refreshes_held_pages {
+            true => collect_refreshed_pages(context, view, &bases, &known_pages).await,
+            false => Vec::new(),
+        };
+        is_complete =
+            sender.send_with_optional_pages(&indexes, optional_pages).await? && results.is_complete;
         for (index, error) in results.failures {
             sink.send_frame(&Frame::ScriptFailed { index, error }).await?;
         }

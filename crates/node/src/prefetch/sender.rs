@@ -1,9 +1,9 @@
 //! Turns pages into `Pages` frames, within a byte limit: deltas where the device holds a base, and
-//! otherwise whole pages, compressed together if they are few.
+//! otherwise whole pages. If they are few, a frame's pages and deltas are compressed together.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    CompressedPage, ErrorKind, PageContent, PageDelta, PageIndex, Result,
+    CompressedPage, ErrorKind, Lsn, PageContent, PageDelta, PageIndex, Result,
     wire::{FetchedPage, Frame, HeldPages, encode_frame, encode_frame_of_raw_pages},
 };
 use lazypage_shard::SnapshotView;
@@ -21,6 +21,8 @@ const READ_BATCH_BYTES: usize = 1 << 20;
 const READS_IN_FLIGHT: usize = 4;
 /// Until its frame is compressed, an uncompressed page is expected to shrink by this factor.
 const EXPECTED_COMPRESSION_RATIO: usize = 2;
+/// Compressing fewer bytes of deltas saves no datagram.
+const MIN_COMPRESSED_DELTA_BYTES: usize = 1000;
 
 /// Sends the pages of one reply.
 pub struct PageSender<'a> {
@@ -52,6 +54,23 @@ async fn read_pages(
     })
 }
 
+/// Opens the earlier snapshot `lsn` of the volume of `view`, if the token may read it.
+pub async fn open_base(
+    context: &Context<'_>,
+    view: &SnapshotView,
+    lsn: Lsn,
+) -> Result<SnapshotView> {
+    let volume_id = view.get_info().volume_id;
+    context.check_may_read(volume_id, lsn).await?;
+    context.shard.open_snapshot(volume_id, lsn).await
+}
+
+/// Encodes `page` against `base`. Byte ranges cost far less than zstd, and their frame is compressed.
+fn encode_raw_delta(base: &[u8], page: &[u8]) -> Option<PageDelta> {
+    PageDelta::encode_ranges(base, page, page.len() / (EXPECTED_COMPRESSION_RATIO + 1))
+        .or_else(|| PageDelta::encode(base, page))
+}
+
 impl PageSender<'_> {
     /// Returns how many more bytes of pages may be sent.
     pub fn get_remaining_bytes(&self) -> usize {
@@ -60,14 +79,28 @@ impl PageSender<'_> {
 
     /// Sends the pages at `indexes` in order. Returns false if the byte limit left some out.
     pub async fn send_pages(&mut self, indexes: &[PageIndex]) -> Result<bool> {
-        if indexes.is_empty() {
+        self.send_with_optional_pages(indexes, Vec::new()).await
+    }
+
+    /// Like [`Self::send_pages`]. It appends `optional_pages` if all pages are few and within the limit.
+    pub async fn send_with_optional_pages(
+        &mut self,
+        indexes: &[PageIndex],
+        mut optional_pages: Vec<FetchedPage>,
+    ) -> Result<bool> {
+        let (view, page_bytes) = (self.view, self.view.get_info().page_size.as_usize());
+        if (indexes.len() + optional_pages.len()) * page_bytes >= self.get_remaining_bytes() {
+            optional_pages.clear();
+        }
+        if indexes.is_empty() && optional_pages.is_empty() {
             return Ok(true);
         }
-        let (view, page_bytes) = (self.view, self.view.get_info().page_size.as_usize());
         let mut memory = self.context.memory.create_portion();
         memory.add_bytes((indexes.len() * page_bytes).min(READ_BATCH_BYTES * READS_IN_FLIGHT))?;
         if indexes.len() * page_bytes <= MAX_RECOMPRESSED_BYTES {
-            return self.send_batch(read_pages(view, indexes, true).await?, true).await;
+            let mut pages = read_pages(view, indexes, true).await?;
+            pages.append(&mut optional_pages);
+            return self.send_batch(pages, true).await;
         }
         let batches = stream::iter(indexes.chunks(READ_BATCH_BYTES / page_bytes));
         let reads = batches.map(|batch| read_pages(view, batch, false));
@@ -86,7 +119,7 @@ impl PageSender<'_> {
             content => content.get_byte_count().max(1),
         };
         for base in self.bases {
-            match self.encode_deltas(base, &mut pages, count_bytes).await {
+            match self.encode_deltas(base, &mut pages, is_raw, count_bytes).await {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {}
                 result => result?,
             }
@@ -102,7 +135,9 @@ impl PageSender<'_> {
                 frame.push(page);
             }
             metrics::counter!("lazypage_pages_sent_total").increment(frame.len() as u64);
-            let encode = if has_raw_page { encode_frame_of_raw_pages } else { encode_frame };
+            let is_compressed =
+                has_raw_page || (is_raw && frame_bytes >= MIN_COMPRESSED_DELTA_BYTES);
+            let encode = if is_compressed { encode_frame_of_raw_pages } else { encode_frame };
             let encoded = encode(&Frame::Pages(frame))?;
             self.sent_bytes += encoded.len();
             self.context.sink.send_encoded(self.context.memory.charge_frames(encoded)?).await?;
@@ -115,22 +150,25 @@ impl PageSender<'_> {
         &self,
         base: &HeldPages,
         pages: &mut [FetchedPage],
+        is_raw: bool,
         count_bytes: impl Fn(&PageContent) -> usize,
     ) -> Result<()> {
         let info = self.view.get_info();
-        if base.lsn >= info.id.lsn || !pages.iter().any(|page| base.pages.contains(page.index)) {
+        let is_target = |page: &FetchedPage| {
+            matches!(page.content, PageContent::Full(_)) && base.pages.contains(page.index)
+        };
+        if base.lsn >= info.id.lsn || !pages.iter().any(is_target) {
             return Ok(());
         }
-        self.context.check_may_read(info.volume_id, base.lsn).await?;
-        let view = self.context.shard.open_snapshot(info.volume_id, base.lsn).await?;
+        let view = open_base(self.context, self.view, base.lsn).await?;
+        let encode_delta = if is_raw { encode_raw_delta } else { PageDelta::encode };
         let page_count = view.get_info().page_count;
-        let targets: Vec<_> = (pages.iter_mut())
-            .filter(|page| page.index < page_count && base.pages.contains(page.index))
-            .collect();
+        let targets: Vec<_> =
+            (pages.iter_mut()).filter(|page| page.index < page_count && is_target(page)).collect();
         let indexes: Vec<_> = targets.iter().map(|page| page.index).collect();
         for (target, old) in targets.into_iter().zip(view.read_raw_pages(&indexes).await?) {
             let PageContent::Full(page) = &target.content else { continue };
-            let delta = PageDelta::encode(&old.bytes, &page.decompress(info.page_size)?)
+            let delta = encode_delta(&old.bytes, &page.decompress(info.page_size)?)
                 .map(|delta| PageContent::Delta { base_lsn: base.lsn, delta })
                 .filter(|delta| count_bytes(delta) < count_bytes(&target.content));
             if let Some(delta) = delta {
