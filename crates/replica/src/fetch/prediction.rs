@@ -3,13 +3,23 @@
 //! Applications show a list, and then open its rows one after another with the same SQL. The read
 //! of a row names it by a key from the list, or by its position. So if a parameter of a read has such
 //! a value, the same read with the values of the other rows is predicted. No schema is consulted.
+//!
+//! After a prediction, a miss is mostly of a page that only its own row needs. So equal reads are
+//! predicted at every second miss (journal/decisions/work-per-wake.md).
 
-use lazypage_core::script::{Rows, Script, Value};
+use std::collections::VecDeque;
+
+use lazypage_core::{
+    Digest,
+    script::{Rows, Script, Value},
+};
 
 /// A longer list is not opened row by row. Its first rows are those on the screen.
 const MAX_ROW_COUNT: usize = 12;
 /// A longer value is not a key.
 const MAX_KEY_BYTES: usize = 64;
+/// The screen of one row may consist of several reads.
+const MAX_RECENT_PREDICTION_COUNT: usize = 8;
 
 /// A parameter's value, and its name unless it is positional.
 type Parameter = (Option<String>, Value);
@@ -47,6 +57,8 @@ pub struct ReadPredictor {
     parameters: Vec<Parameter>,
     /// Each column whose values are distinct keys, and then the positions of the rows.
     key_columns: Vec<Vec<Value>>,
+    /// The digest of the first row's read, and the keys of all rows. Oldest first.
+    recent_predictions: VecDeque<(Digest, Vec<Value>)>,
 }
 
 impl ReadPredictor {
@@ -72,6 +84,7 @@ impl ReadPredictor {
             sql: script.statements.first().map_or(String::new(), |it| it.sql.clone()),
             parameters: list_parameters(script),
             key_columns: (0..columns.len()).filter_map(collect_keys).chain([positions]).collect(),
+            recent_predictions: std::mem::take(&mut self.recent_predictions),
         };
     }
 
@@ -85,8 +98,9 @@ impl ReadPredictor {
         })
     }
 
-    /// Returns `script` for each other row of the list, first rows first.
-    pub fn predict_reads(&self, script: &Script) -> Vec<Script> {
+    /// Returns `script` for each other row of the list, first rows first. Returns none if the previous
+    /// call for a row of that list has returned them.
+    pub fn predict_reads(&mut self, script: &Script) -> Vec<Script> {
         let Some(((key_name, key), keys)) = self.find_key(script) else { return Vec::new() };
         let replace_key = |other_key: &Value| {
             let mut predicted = script.clone();
@@ -97,6 +111,16 @@ impl ReadPredictor {
             });
             predicted
         };
-        keys.iter().filter(|other_key| **other_key != key).map(replace_key).collect()
+        let prediction = (replace_key(&keys[0]).compute_digest(), keys.to_vec());
+        if let Some(index) = self.recent_predictions.iter().position(|it| *it == prediction) {
+            self.recent_predictions.remove(index);
+            return Vec::new();
+        }
+        let scripts = keys.iter().filter(|other_key| **other_key != key).map(replace_key).collect();
+        if self.recent_predictions.len() == MAX_RECENT_PREDICTION_COUNT {
+            self.recent_predictions.pop_front();
+        }
+        self.recent_predictions.push_back(prediction);
+        scripts
     }
 }
