@@ -47,12 +47,12 @@ impl Context<'_> {
 
     /// Waits for `event`. After each interval in which `is_advancing`, it tells
     /// the device that no other node would answer sooner.
-    pub async fn wait_with_progress<T>(
+    pub fn wait_with_progress<T>(
         &self,
         event: impl Future<Output = T>,
         mut is_advancing: impl FnMut() -> bool,
-    ) -> T {
-        self.wait_with_frames(event, || is_advancing().then_some(Frame::Progress)).await
+    ) -> impl Future<Output = T> {
+        self.wait_with_frames(event, move || is_advancing().then_some(Frame::Progress))
     }
 
     /// Runs `operation`, with the permits of `scheduled`. While its reads from object storage complete,
@@ -74,20 +74,19 @@ impl Context<'_> {
     }
 
     /// Waits for `event`, and sends the result of `create_frame` after each interval.
-    async fn wait_with_frames<T>(
+    fn wait_with_frames<T>(
         &self,
         event: impl Future<Output = T>,
         mut create_frame: impl FnMut() -> Option<Frame>,
-    ) -> T {
-        let mut event = std::pin::pin!(event);
-        loop {
-            if let Ok(value) = tokio::time::timeout(PROGRESS_INTERVAL, &mut event).await {
-                return value;
-            }
-            if let Some(frame) = create_frame() {
+    ) -> impl Future<Output = T> {
+        crate::race::race_futures(event, async move {
+            loop {
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
                 // A device that does not read must not stall `event`, which may hold a worker.
-                let _ = futures::poll!(std::pin::pin!(self.sink.send_frame(&frame)));
+                create_frame().and_then(|frame| {
+                    futures::FutureExt::now_or_never(self.sink.send_frame(&frame))
+                });
             }
-        }
+        })
     }
 }

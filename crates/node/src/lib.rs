@@ -18,6 +18,7 @@ mod names;
 mod node;
 mod operations;
 mod prefetch;
+mod race;
 mod request;
 mod routing;
 mod runtimes;

@@ -106,7 +106,7 @@ impl RequestHandler for Node {
                     route_request(self, shard_id, request, &sink).await
                 }
                 Request::Cluster(operation) => {
-                    let work = run_cluster_operation(self, &request, operation, &sink);
+                    let work = Box::pin(run_cluster_operation(self, &request, operation, &sink));
                     keep_alive(self, &request.token, &request.claims, Expiry::Ignored, &sink, work)
                         .await?;
                     send_last_frame(&sink, Ok(())).await;
@@ -166,7 +166,7 @@ pub async fn route_request(
         }
         for leader in node.topology.list_leader_candidates(shard_id) {
             if leader.id != node.id
-                && forward_request(node, shard_id, &leader, &request, sink).await?
+                && Box::pin(forward_request(node, shard_id, &leader, &request, sink)).await?
             {
                 return Ok(());
             }

@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     node::Node,
     operations::{cluster::run_shard_part, run_operation},
+    race::race_futures,
     request::{AuthorizedRequest, check_claims, get_operation_name},
 };
 
@@ -34,7 +35,9 @@ pub async fn serve_request(
     let work = async {
         let (volume, operation) = match request {
             Request::Volume { volume, operation } => (volume, operation),
-            Request::Cluster(operation) => return run_shard_part(&context, &operation).await,
+            Request::Cluster(operation) => {
+                return run_shard_part(&context, &operation).boxed().await;
+            }
         };
         let backlog_guard = node.admission.admit_request(&volume, &operation, &claims.device)?;
         if let Some(turn) = node.admission.request_turn(&volume, &operation) {
@@ -73,15 +76,15 @@ pub enum Expiry {
 }
 
 /// Runs `work` until it ends, the call is cancelled or `token` is no longer valid.
-pub async fn keep_alive(
+pub fn keep_alive(
     node: &Node,
     token: &str,
     claims: &Claims,
     expiry: Expiry,
     sink: &FrameSink,
     work: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    let watchdog = async {
+) -> impl Future<Output = Result<()>> {
+    let watchdog = async move {
         loop {
             sleep(KEEP_ALIVE_INTERVAL).await;
             check_claims(node, claims)?;
@@ -96,12 +99,11 @@ pub async fn keep_alive(
                 .unwrap_or(Ok(()))?;
         }
     };
-    tokio::select! {
-        biased;
-        result = work => result,
-        result = watchdog => result,
-        () = sink.wait_for_cancellation() => bail!(Unavailable, "the call was cancelled"),
-    }
+    let cancellation = async {
+        sink.wait_for_cancellation().await;
+        bail!(Unavailable, "the call was cancelled")
+    };
+    race_futures(work, race_futures(watchdog, cancellation))
 }
 
 /// Counts a failed request in the metrics.

@@ -252,13 +252,13 @@ impl<'a> Writer<'a> {
 
     /// Waits for `event`, and reports progress unless the log is stalled: while writes are being
     /// applied, or while none is pending and the event `is_expected`.
-    async fn wait_in_queue<T>(
+    fn wait_in_queue<T>(
         &self,
         event: impl Future<Output = T>,
         is_expected: impl Fn() -> bool,
-    ) -> T {
+    ) -> impl Future<Output = T> {
         let mut applied_count = self.sequencer.get_applied_count();
-        let is_advancing = || {
+        let is_advancing = move || {
             let earlier_count =
                 std::mem::replace(&mut applied_count, self.sequencer.get_applied_count());
             applied_count > earlier_count
@@ -266,7 +266,7 @@ impl<'a> Writer<'a> {
                     && self.context.shard.get_status().is_serving
                     && is_expected())
         };
-        self.context.wait_with_progress(event, is_advancing).await
+        self.context.wait_with_progress(event, is_advancing)
     }
 
     pub(super) async fn wait_until_applied(&self, outcome_count: u64) -> Result<()> {
