@@ -187,15 +187,20 @@ impl Batch {
         RoundGuard(())
     }
 
-    /// Polls the woken tasks in order until `deadline`, and moves the rest to the runtime.
-    pub fn run_tasks(&mut self, deadline: Instant) {
+    /// Polls the woken tasks in order until `end_time`. Returns whether any remain.
+    pub fn run_tasks(&mut self, end_time: Instant) -> bool {
         let (_runtime_guard, mut now) = (self.runtime.enter(), Instant::now());
+        while now < end_time {
+            let Ok(task) = self.woken_tasks.try_recv() else { return false };
+            now = task.poll_once(now);
+        }
+        !self.woken_tasks.is_empty()
+    }
+
+    /// Moves the woken tasks to the runtime.
+    pub fn move_tasks_to_runtime(&mut self) {
         while let Ok(task) = self.woken_tasks.try_recv() {
-            if now < deadline {
-                now = task.poll_once(now);
-            } else {
-                tokio::spawn(task.take_future());
-            }
+            self.runtime.spawn(task.take_future());
         }
     }
 

@@ -55,7 +55,9 @@ async fn tasks_past_the_deadline_run_on_the_runtime() {
     let mut batch = Batch::new(Handle::current());
     let (sender, mut replies) = spawn_echo(&batch);
     sender.send(()).unwrap();
-    batch.run_tasks(Instant::now());
+    assert!(batch.run_tasks(Instant::now()));
+    batch.move_tasks_to_runtime();
+    assert!(!batch.run_tasks(get_far_deadline()));
     assert_eq!(replies.recv().await, Some(false));
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Each round of the loop receives what has arrived, and then runs the driver of every connection
 //! that has received something, has been written to, or has an expired timer. A server then runs its
-//! [`Batch`] of requests, and sends their replies. A busy server runs one round per tick, and nothing
-//! else wakes it.
+//! [`Batch`] of requests, and sends their replies. A busy server starts one round per tick, and nothing
+//! else wakes it. During a long batch, it receives and sends at short intervals.
 
 mod receive;
 
@@ -36,6 +36,8 @@ use crate::tls::DEVICE_SERVER_NAME;
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 /// Without a tick, no request starts in a round that has lasted this long.
 const MIN_BATCH_TIME: Duration = Duration::from_micros(250);
+/// A finished reply waits for at most this much of the rest of its batch.
+const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A server's side of one connection. It is dropped when the connection has ended.
 pub(crate) trait ConnectionHandler: Send {
@@ -191,30 +193,21 @@ impl QuicEndpoint {
         self.backlog_start_time.get_or_insert(start_time);
         // The last quarter of a tick is for sending.
         let batch_deadline = start_time + tick.map_or(MIN_BATCH_TIME, |tick| tick * 3 / 4);
-        // Other threads can run the requests, but only this one can empty the socket.
-        let mut has_more_work = self.receive_datagrams(context, &mut work.handles)?;
-        while has_more_work && tick.is_some() && Instant::now() < batch_deadline {
+        let mut has_more_work;
+        loop {
+            // Other threads can run the requests, but only this one can empty the socket.
             has_more_work = self.receive_datagrams(context, &mut work.handles)?;
-        }
-        if !has_more_work {
-            self.backlog_start_time = tick.map(|tick| Instant::now() + tick);
-        }
-
-        let now = Instant::now();
-        while let Some(&(deadline, handle)) = self.timers.first()
-            && deadline <= now
-        {
-            self.timers.pop_first();
-            if let Some(route) = &mut self.routes[handle.0] {
-                route.deadline = None;
+            while has_more_work && tick.is_some() && Instant::now() < batch_deadline {
+                has_more_work = self.receive_datagrams(context, &mut work.handles)?;
             }
-            work.handles.push(handle);
-        }
-        self.run_drivers(&mut work.handles);
-        if let Some(listener) = &mut self.listener {
-            listener.batch.run_tasks(batch_deadline);
-            self.take_inbox(Instant::now(), &mut work);
+            if !has_more_work {
+                self.backlog_start_time = tick.map(|tick| Instant::now() + tick);
+            }
+            self.take_expired_timers(&mut work.handles);
             self.run_drivers(&mut work.handles);
+            if !self.run_batch(batch_deadline, &mut work) {
+                break;
+            }
         }
         self.work = work;
 
@@ -230,9 +223,36 @@ impl QuicEndpoint {
             None => {
                 self.inbox.register_waker(context.waker());
                 self.listener.iter_mut().for_each(|it| it.batch.register_waker(context));
-                self.timers.first().map_or(now + MAX_SLEEP, |(deadline, _)| *deadline)
+                self.timers.first().map_or(start_time + MAX_SLEEP, |(deadline, _)| *deadline)
             }
         }))
+    }
+
+    fn take_expired_timers(&mut self, handles: &mut Vec<ConnectionHandle>) {
+        let now = Instant::now();
+        while let Some(&(deadline, handle)) = self.timers.first()
+            && deadline <= now
+        {
+            self.timers.pop_first();
+            if let Some(route) = &mut self.routes[handle.0] {
+                route.deadline = None;
+            }
+            handles.push(handle);
+        }
+    }
+
+    /// Runs requests for [`SEND_INTERVAL`], and sends their replies. Returns whether requests remain
+    /// for this round, which starts none after `deadline`.
+    fn run_batch(&mut self, deadline: Instant, work: &mut Work) -> bool {
+        let Some(Listener { batch, .. }) = &mut self.listener else { return false };
+        let has_tasks = batch.run_tasks(deadline.min(Instant::now() + SEND_INTERVAL));
+        let is_overdue = has_tasks && Instant::now() >= deadline;
+        if is_overdue {
+            batch.move_tasks_to_runtime();
+        }
+        self.take_inbox(Instant::now(), work);
+        self.run_drivers(&mut work.handles);
+        has_tasks && !is_overdue
     }
 
     /// Fills `work`, which is empty, with the connections that other tasks have scheduled.
