@@ -7,4 +7,4 @@ After `cluster force`, the survivor and two empty machines with the lost ids wer
 the timeout of 10s". The logs were deleted with the case's directory, so it is not known whether the cluster would have recovered.
 
 The control alone did not fail in 552 further runs of the same build, 480 of them 40 at a time on 12 cores. The slowest read took 4.5 s.
-The case is unchanged. The next step is to keep the servers' logs of a case that fails.
+The case is unchanged. The runner now keeps and prints the servers' logs of a case that fails.
