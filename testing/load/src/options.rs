@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{ArgGroup, Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
@@ -63,6 +63,7 @@ pub struct RunOptions {
 
 /// Changes to the workload or the cluster's defaults. The report lists those in use.
 #[derive(Clone, Debug, Default, Args, Serialize, Deserialize)]
+#[command(group = ArgGroup::new("zone_fault").requires("zone_count").conflicts_with("config"))]
 pub struct Variations {
     /// Replaces the workload's seed.
     #[arg(long)]
@@ -126,10 +127,15 @@ pub struct Variations {
     /// The number of zones, at least 3. Machine N is in zone N % COUNT.
     #[arg(long = "zones", value_name = "COUNT", conflicts_with = "config")]
     pub zone_count: Option<std::num::NonZeroU64>,
-    /// Kills the nodes and stores in the zone of the first database's leader at this time, for the
-    /// rest of the load.
-    #[arg(long, value_name = "SECONDS", requires = "zone_count", conflicts_with = "config")]
+    /// Kills the nodes and stores in the zone of the first database's leader at this time.
+    #[arg(long, value_name = "SECONDS", group = "zone_fault")]
     pub kill_zone_at_s: Option<f64>,
+    /// Pauses those processes at this time, so that they neither answer nor refuse connections.
+    #[arg(long, value_name = "SECONDS", group = "zone_fault")]
+    pub pause_zone_at_s: Option<f64>,
+    /// The zone returns after this long. By default, it returns at the end of the load.
+    #[arg(long, value_name = "SECONDS", requires = "zone_fault")]
+    pub zone_outage_s: Option<f64>,
     /// Kills the node that leads the first database at this time, for the rest of the load.
     #[arg(long, value_name = "SECONDS", conflicts_with = "config")]
     pub kill_primary_at_s: Option<f64>,
@@ -208,6 +214,8 @@ impl Variations {
             ("--on-disk-percent", self.on_disk_percent, 0.0..=100.0),
             ("--kill-primary-at-s", self.kill_primary_at_s, 0.0..=1e9),
             ("--kill-zone-at-s", self.kill_zone_at_s, 0.0..=1e9),
+            ("--pause-zone-at-s", self.pause_zone_at_s, 0.0..=1e9),
+            ("--zone-outage-s", self.zone_outage_s, 0.0..=1e9),
             ("--process-fault-interval-s", self.process_fault_interval_s, 0.01..=1e9),
             ("--device-fault-interval-s", self.device_fault_interval_s, 0.01..=1e9),
             ("--message-fault-percent", self.message_fault_percent, 0.0..=100.0),

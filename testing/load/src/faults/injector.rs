@@ -142,7 +142,7 @@ impl<'a> Injector<'a> {
         let locked_indexes = match fault.action {
             _ if is_partition => Vec::new(),
             Action::KillAll => Vec::from_iter(0..self.process_locks.len()),
-            Action::KillZone => self.own.list_zone_processes(index)?,
+            Action::KillZone | Action::PauseZone => self.own.list_zone_processes(index)?,
             _ => vec![index],
         };
         let _locks: Vec<_> =
@@ -157,6 +157,9 @@ impl<'a> Injector<'a> {
             wait_for_end();
             cluster.start_process(&process.name).map(drop)
         };
+        let names = Vec::from_iter(
+            locked_indexes.iter().map(|index| self.own.processes[*index].name.clone()),
+        );
         let apply_and_undo = || match fault.action {
             Action::Kill => self.kill_and_save_disk(index).and_then(|()| restart_at_end()),
             Action::KillAll => {
@@ -165,9 +168,6 @@ impl<'a> Injector<'a> {
                 cluster.start_all()
             }
             Action::KillZone => {
-                let names = Vec::from_iter(
-                    locked_indexes.iter().map(|index| self.own.processes[*index].name.clone()),
-                );
                 cluster.kill_processes(&names)?;
                 wait_for_end();
                 names.iter().try_for_each(|name| cluster.start_process(name).map(drop))
@@ -178,10 +178,10 @@ impl<'a> Injector<'a> {
                 copy_directory(&self.get_saved_directory(index), &process.data_dir)?;
                 restart_at_end()
             }
-            Action::Pause => {
-                cluster.pause_process(&process.name)?;
+            Action::Pause | Action::PauseZone => {
+                names.iter().try_for_each(|name| cluster.pause_process(name))?;
                 wait_for_end();
-                cluster.resume_process(&process.name)
+                names.iter().try_for_each(|name| cluster.resume_process(name))
             }
             Action::ClockJump { offset_s } => {
                 self.own.set_clock_offset(index, offset_s)?;

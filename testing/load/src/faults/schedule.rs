@@ -28,6 +28,8 @@ pub enum Action {
     /// Kills every node and store in its zone.
     KillZone,
     Pause,
+    /// Pauses every node and store in its zone.
+    PauseZone,
     /// Kills it, and deletes its data.
     Wipe,
     /// Kills it, and replaces its data by an older copy.
@@ -100,12 +102,14 @@ impl From<&WorkloadFault> for Fault {
 pub fn list_run_faults(workload: &Workload, variations: &Variations) -> Vec<Fault> {
     let duration_s = workload.duration_s;
     let mut faults: Vec<Fault> = workload.faults.iter().map(Fault::from).collect();
-    let kills = [
-        (variations.kill_primary_at_s, Action::Kill),
-        (variations.kill_zone_at_s, Action::KillZone),
+    let outages = [
+        (variations.kill_primary_at_s, None, Action::Kill),
+        (variations.kill_zone_at_s, variations.zone_outage_s, Action::KillZone),
+        (variations.pause_zone_at_s, variations.zone_outage_s, Action::PauseZone),
     ];
-    faults.extend(kills.into_iter().filter_map(|(at_s, action)| {
-        Some(Fault { at_s: at_s?, duration_s: duration_s - at_s?, action, target: Target::Primary })
+    faults.extend(outages.into_iter().filter_map(|(at_s, outage_s, action)| {
+        let duration_s = outage_s.unwrap_or(duration_s).min(duration_s - at_s?);
+        Some(Fault { at_s: at_s?, duration_s, action, target: Target::Primary })
     }));
     faults.retain(|fault| fault.at_s < duration_s);
     if let Some(interval_s) = variations.process_fault_interval_s {
