@@ -12,4 +12,7 @@ unanswered requests take at 64 kbit/s. The connection then leaves the pool, and 
 The cost: an outage of 10 to 30 s now repeats a request that TCP would have continued. A request above about 160 KB
 still reaches the default timeout first.
 
-**Tests.** `transport/https_download_lacks_failover` and `only_silence_without_an_upload_times_out`.
+**Uploads, in release 0.4.0.** Since K347, a node reports an upload's progress every 250 ms. The allowance for 64 kbit/s is
+therefore deleted, and an upload of any size leaves a silent connection after 10 s.
+
+**Tests.** `transport/https_download_lacks_failover`, `transport/https_upload_lacks_failover` and `only_a_silent_connection_times_out`.

@@ -76,11 +76,8 @@ impl RequestHandler for Node {
         let list_leaders = |shard_id| {
             self.topology.refresh_leader_hint(shard_id);
             let leader = self.topology.list_leader_candidates(shard_id).into_iter().next();
-            let directory = &self.topology.directory;
-            let standby = leader.as_ref().and_then(|leader| {
-                let assignment = directory.get_topology().groups.get(&shard_id).cloned()?;
-                directory.get_address(assignment.find_standby(shard_id, leader.id)?)
-            });
+            let standby =
+                leader.as_ref().and_then(|leader| self.topology.find_standby(shard_id, leader.id));
             leader.into_iter().chain(standby).map(|node| node.device_address).collect()
         };
         (0..self.topology.get_shard_count()).map(list_leaders).collect()
@@ -231,7 +228,7 @@ async fn forward_request(
                     if !std::mem::replace(&mut has_relayed, true) {
                         node.topology.record_leader(shard_id, leader.id);
                         let endpoint = leader.device_address.clone();
-                        sink.send_frame(&Frame::Route { endpoint }).await?;
+                        sink.send_frame(&Frame::Route { endpoint, successor_hash: 0 }).await?;
                     }
                     sink.send_encoded(request.memory.charge_frames(frames)?).await?;
                     received_at = Instant::now();

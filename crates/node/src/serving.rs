@@ -8,7 +8,7 @@ use lazypage_core::{
     wire::{Frame, Request},
 };
 use lazypage_shard::Shard;
-use lazypage_transport::{server::FrameSink, token::Claims};
+use lazypage_transport::{hash_endpoint, server::FrameSink, token::Claims};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -28,9 +28,10 @@ pub async fn serve_request(
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) {
-    let AuthorizedRequest { request, token, claims, memory, .. } = request;
+    let AuthorizedRequest { request, token, claims, memory, is_first_request, .. } = request;
     let expiry = if request.is_subscription() { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
+    let starts_wake = is_first_request && matches!(request, Request::Volume { .. });
     let context = Context { node, shard, claims: &claims, sink, memory: &memory };
     let work = async {
         let (volume, operation) = match request {
@@ -51,7 +52,19 @@ pub async fn serve_request(
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
+    if starts_wake && result.is_ok() {
+        send_successor(node, shard, sink).await;
+    }
     send_last_frame(sink, result).await;
+}
+
+/// Names the node that a device tries second at its next wake. It is sent beside the last frame, so
+/// that it needs no datagram of its own.
+async fn send_successor(node: &Node, shard: &Shard, sink: &FrameSink) {
+    if let Some(successor) = node.topology.find_standby(shard.get_group().get_group_id(), node.id) {
+        let successor_hash = hash_endpoint(&successor.device_address);
+        let _ = sink.send_frame(&Frame::Route { endpoint: String::new(), successor_hash }).await;
+    }
 }
 
 /// Like [`serve_request`], for a request whose connection another node has admitted.

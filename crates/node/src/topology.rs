@@ -137,6 +137,13 @@ impl Topology {
         node_ids.into_iter().filter_map(|node_id| self.directory.get_address(node_id)).collect()
     }
 
+    /// Returns the node that leads a shard while `leader_id` is down.
+    pub fn find_standby(&self, shard_id: GroupId, leader_id: NodeId) -> Option<NodeAddress> {
+        let topology = self.directory.get_topology();
+        self.directory
+            .get_address(topology.groups.get(&shard_id)?.find_standby(shard_id, leader_id)?)
+    }
+
     /// Notes that `node_id` served a request of the shard.
     pub fn record_leader(&self, shard_id: GroupId, node_id: NodeId) {
         self.leader_hints.lock().entry(shard_id).or_default().node_id = Some(node_id);

@@ -4,7 +4,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use lazypage_core::format::{Input, encode_value};
+use lazypage_core::format::{Input, Optional, encode_value};
 use lazypage_core::page::compute_checksum;
 use lazypage_core::{Digest, Result, error};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,9 @@ pub(crate) struct Hints {
     pub shard_leaders: Vec<Vec<EndpointHash>>,
     /// The leaders of single volumes, by [`hash_volume_name`].
     pub volume_leaders: Vec<(u64, EndpointHash)>,
+    /// The nodes that would succeed them.
+    #[serde(with = "Optional::<5>")]
+    pub volume_successors: Vec<(u64, EndpointHash)>,
 }
 
 /// A server key and its creation time by the local clock, whose error therefore cancels out.
@@ -81,7 +84,8 @@ impl Hints {
     }
 }
 
-pub(crate) fn hash_endpoint(endpoint: &str) -> EndpointHash {
+/// Returns the value by which hints and `Route` frames name `endpoint`.
+pub fn hash_endpoint(endpoint: &str) -> EndpointHash {
     compute_checksum(endpoint.as_bytes()) as EndpointHash
 }
 

@@ -25,7 +25,7 @@ pub mod token;
 pub use client::{
     ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions, parse_toml_text,
 };
-pub use hints::find_shard_id;
+pub use hints::{find_shard_id, hash_endpoint};
 pub use quic::QuicTuning;
 /// The version of quinn whose `AsyncUdpSocket` a [`SocketFactory`] returns.
 pub use quinn;

@@ -6,6 +6,7 @@ use super::AdminReply;
 use crate::{
     ContentDigest, Error, Lsn, Outcome, PageContent, PageIndex, PageSet, PageSize, Result,
     SnapshotId, TransactionId, VolumeId,
+    format::Optional,
     script::{ReadToken, Rows, Script},
 };
 
@@ -16,9 +17,14 @@ pub enum Frame {
     Done,
     /// The last frame of a failed reply. Writes without an `Outcome` so far are undecided.
     Error(Error),
-    /// The device address of the node that leads the volume, sent when another node was asked.
+    /// Tells the device where to send later requests for the volume.
     Route {
+        /// The device address of the leader if another node was asked, otherwise empty.
         endpoint: String,
+        /// The hash of the device address of the node that would succeed the leader, or 0. The leader
+        /// sends it at the end of a connection's first reply.
+        #[serde(with = "Optional::<1>")]
+        successor_hash: u32,
     },
     /// Sent while the node is still working, so that the caller does not time out.
     KeepAlive,

@@ -86,6 +86,8 @@ struct CallState {
     attempted_targets: Vec<Target>,
     /// The targets that have the request, on a connection that seems alive.
     active_targets: Vec<Target>,
+    /// Each connection that has not acknowledged the request in time, with its received bytes then.
+    silent_connections: Vec<(SharedConnection, u64)>,
     last_error: Option<Error>,
 }
 
@@ -108,6 +110,16 @@ impl CallState {
             self.attempted_targets.clone_from(&self.active_targets);
         }
         is_exhausted
+    }
+
+    /// Call it when the call has an answer. The link then works, so a connection that is still silent
+    /// has lost its node or its path. Closing it moves the replies in progress, which are never hedged.
+    fn close_silent_connections(&mut self) {
+        for (connection, received_bytes) in self.silent_connections.drain(..) {
+            if connection.get_received_bytes() == received_bytes {
+                connection.close_connection();
+            }
+        }
     }
 }
 
@@ -138,6 +150,7 @@ impl Call {
             extension_count: 0,
             attempted_targets: Vec::new(),
             active_targets: Vec::new(),
+            silent_connections: Vec::new(),
             last_error: None,
         };
         Self {
@@ -171,6 +184,8 @@ impl Call {
             let next_frame = self.enforce_timeout(self.read_frame(&mut attempt, false)).await;
             frame = next_frame.map_err(|error| self.pool.add_target(attempt.target, error))?;
         }
+        let min_rtt = attempt.connection.get_min_rtt();
+        self.pool.lock_memory().limit_rtt(min_rtt);
         if attempt.events.next().now_or_never().is_none() {
             tokio::spawn(
                 async move { timeout(END_OF_STREAM_TIMEOUT, attempt.events.next()).await },
@@ -341,6 +356,7 @@ impl Call {
                 }
                 let mut state = self.state.lock();
                 state.last_error = None;
+                state.close_silent_connections();
                 state.active_targets.retain(|active| *active != target);
                 self.pool.record_answer(
                     self.volume.as_deref(),
@@ -367,7 +383,10 @@ impl Call {
             while let Some(frame) = attempt.decoder.take_frame()? {
                 attempt.has_partial_frame = false;
                 match (frame, &self.volume) {
-                    (Frame::Route { endpoint }, Some(volume)) => {
+                    (Frame::Route { successor_hash: hash @ 1.., .. }, Some(volume)) => {
+                        self.pool.lock_memory().record_successor(volume, hash);
+                    }
+                    (Frame::Route { endpoint, .. }, Some(volume)) => {
                         attempt.leader_index =
                             self.pool.record_routing_hint(attempt.target, volume, &endpoint);
                     }
@@ -429,10 +448,11 @@ impl Call {
                         if !attempt.is_uploaded {
                             // A new connection to the same node may work, as after a NAT rebinding.
                             self.pool.discard_connection(attempt.target);
-                            self.state
-                                .lock()
-                                .active_targets
-                                .retain(|active| *active != attempt.target);
+                            let mut state = self.state.lock();
+                            state.active_targets.retain(|active| *active != attempt.target);
+                            state
+                                .silent_connections
+                                .push((attempt.connection.clone(), received_bytes));
                         }
                         self.stall_signal.notify_one();
                     }

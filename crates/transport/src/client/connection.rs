@@ -78,6 +78,10 @@ pub(super) type ReplyEvents = BoxStream<'static, Result<ReplyEvent>>;
 pub(super) trait Connection: Send + Sync {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents;
     fn get_rtt(&self) -> Duration;
+    /// Returns the shortest round trip so far.
+    fn get_min_rtt(&self) -> Duration {
+        self.get_rtt()
+    }
     /// Reports that the node has accepted `request`, and so has kept it if it was asked to.
     fn confirm_request(&self, _request: &EncodedRequest) {}
     /// Returns the key that the handshake has provided for later first flights.
@@ -91,6 +95,8 @@ pub(super) trait Connection: Send + Sync {
     /// Grows while the server acknowledges an upload.
     fn get_received_bytes(&self) -> u64;
     fn is_closed(&self) -> bool;
+    /// Fails the requests in progress.
+    fn close_connection(&self);
     /// Returns whether the connection has ended in silence during a request. True at most once.
     fn take_stall(&self) -> bool {
         false

@@ -125,11 +125,11 @@ impl Connection for HttpsConnection {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
         let body = request.complete.clone();
         let response = call_node(self.sender.clone(), Method::POST, crate::get_https_path(), body);
-        let (silence, upload_bytes) = (self.silence.clone(), request.complete.len() as u64);
+        let silence = self.silence.clone();
         let send_request = async move {
-            let chunks = silence.wait_for_reply(upload_bytes, response).await??.into_data_stream();
+            let chunks = silence.wait_for_reply(response).await??.into_data_stream();
             let events = stream::try_unfold((chunks, silence), |(mut chunks, silence)| async {
-                let chunk = silence.wait_for_reply(0, chunks.try_next()).await?;
+                let chunk = silence.wait_for_reply(chunks.try_next()).await?;
                 let event = chunk.map_err(convert_network_error)?.map(ReplyEvent::Data);
                 Ok(event.map(|event| (event, (chunks, silence))))
             });
@@ -154,6 +154,10 @@ impl Connection for HttpsConnection {
 
     fn get_received_bytes(&self) -> u64 {
         self.silence.received_bytes.load(Relaxed)
+    }
+
+    fn close_connection(&self) {
+        self.driver.abort();
     }
 
     fn is_closed(&self) -> bool {

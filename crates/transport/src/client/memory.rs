@@ -19,13 +19,14 @@ pub(super) struct ClusterMemory {
     key: Option<DatedKey>,
     /// A handshake has provided `key`, so no stored one is better.
     is_key_confirmed: bool,
-    /// The round-trip time of the latest handshake.
+    /// The round-trip time of the latest handshake, unless its connection has had much shorter ones.
     rtt: Option<Duration>,
     /// Ignores small changes of `rtt`.
     exported_rtt_ms: Option<u32>,
     /// Endpoint indexes.
     shard_leaders: Vec<Vec<usize>>,
     volume_leaders: BTreeMap<u64, usize>,
+    volume_successors: BTreeMap<u64, usize>,
 }
 
 impl ClusterMemory {
@@ -74,6 +75,7 @@ impl ClusterMemory {
             rtt_ms: self.exported_rtt_ms,
             shard_leaders: self.export_shard_leaders(),
             volume_leaders: self.volume_leaders.iter().map(convert_leader).collect(),
+            volume_successors: self.volume_successors.iter().map(convert_leader).collect(),
         }
     }
 
@@ -95,11 +97,16 @@ impl ClusterMemory {
         if self.shard_leaders.is_empty() {
             self.set_shard_leaders(&hints.shard_leaders);
         }
-        for (volume, hash) in hints.volume_leaders {
-            if let Some(index) = self.find_endpoint(hash)
-                && self.volume_leaders.len() < MAX_VOLUME_COUNT
-            {
-                self.volume_leaders.entry(volume).or_insert(index);
+        for (stored, known) in [
+            (hints.volume_leaders, &mut self.volume_leaders),
+            (hints.volume_successors, &mut self.volume_successors),
+        ] {
+            for (volume, hash) in stored {
+                if let Some(index) = self.endpoint_hashes.iter().position(|own| *own == hash)
+                    && known.len() < MAX_VOLUME_COUNT
+                {
+                    known.entry(volume).or_insert(index);
+                }
             }
         }
     }
@@ -132,13 +139,33 @@ impl ClusterMemory {
         self.exported_rtt_ms.get_or_insert(rtt_ms);
     }
 
+    /// Corrects the round-trip time of a handshake that lost a datagram, which would delay the next
+    /// wake's hedge. The margin covers the transmission of a handshake's larger datagrams.
+    pub fn limit_rtt(&mut self, min_rtt: Duration) {
+        let limit = min_rtt * 6 / 5;
+        if self.rtt.is_some_and(|rtt| rtt > limit) {
+            self.record_rtt(limit);
+        }
+    }
+
     /// Returns the endpoints that may lead `volume` now or after a failure, the most likely first.
     pub fn list_leaders(&self, volume: &str) -> Vec<usize> {
         let shard_count = u32::try_from(self.shard_leaders.len()).ok().filter(|&count| count > 0);
         let shard_leaders =
             shard_count.map(|count| &self.shard_leaders[find_shard_id(volume, count) as usize]);
-        let volume_leader = self.volume_leaders.get(&hash_volume_name(volume));
-        volume_leader.into_iter().chain(shard_leaders.into_iter().flatten()).copied().collect()
+        let hash = hash_volume_name(volume);
+        let learned = [&self.volume_leaders, &self.volume_successors].map(|map| map.get(&hash));
+        learned.into_iter().flatten().chain(shard_leaders.into_iter().flatten()).copied().collect()
+    }
+
+    /// Ignores a `successor_hash` that is not that of a configured endpoint.
+    pub fn record_successor(&mut self, volume: &str, successor_hash: EndpointHash) {
+        if self.volume_successors.len() >= MAX_VOLUME_COUNT {
+            self.volume_successors.clear();
+        }
+        if let Some(index) = self.find_endpoint(successor_hash) {
+            self.volume_successors.insert(hash_volume_name(volume), index);
+        }
     }
 
     pub fn record_leader(&mut self, volume: &str, endpoint_index: usize) {
@@ -158,6 +185,7 @@ impl ClusterMemory {
     /// Prefers other endpoints to one that has failed.
     pub fn demote_leader(&mut self, endpoint_index: usize) {
         self.volume_leaders.retain(|_, index| *index != endpoint_index);
+        self.volume_successors.retain(|_, index| *index != endpoint_index);
         // A node that is back will probably lead again, or succeed the one that has replaced it.
         for leaders in &mut self.shard_leaders {
             leaders.sort_by_key(|index| *index == endpoint_index);
@@ -168,6 +196,31 @@ impl ClusterMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_inflated_round_trip_time_is_limited() {
+        for (handshake_ms, expected_ms) in [(350, 350), (900, 360)] {
+            let mut memory = ClusterMemory::default();
+            memory.record_rtt(Duration::from_millis(handshake_ms));
+            memory.limit_rtt(Duration::from_millis(300));
+            assert_eq!(memory.export_hints().rtt_ms, Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn stored_hints_name_the_successor_from_a_reply() {
+        let endpoints = ["a:1", "b:1", "c:1"].map(String::from);
+        let mut memory = ClusterMemory::new("ca", &endpoints, Hints::default());
+        memory.record_answer("jobs", 2);
+        for successor in ["b:1", "unlisted:1"] {
+            memory.record_successor("jobs", hash_endpoint(successor));
+        }
+        let mut restarted = ClusterMemory::new("ca", &endpoints, Hints::default());
+        restarted.import_hints(Hints::decode_bytes(&memory.export_hints().encode_bytes()).unwrap());
+        assert_eq!(restarted.list_leaders("jobs"), [2, 1]);
+        restarted.demote_leader(2);
+        assert_eq!(restarted.list_leaders("jobs"), [1]);
+    }
 
     #[test]
     fn stored_hints_name_the_successor_of_a_volume_in_use() {

@@ -215,6 +215,14 @@ impl Connection for ClientConnection {
         self.quic.get_rtt()
     }
 
+    fn get_min_rtt(&self) -> Duration {
+        self.quic.get_min_rtt()
+    }
+
+    fn close_connection(&self) {
+        self.quic.close();
+    }
+
     fn get_received_bytes(&self) -> u64 {
         self.quic.get_received_bytes()
     }

@@ -148,6 +148,10 @@ impl QuicConnection {
         self.state.lock().protocol.rtt()
     }
 
+    pub fn get_min_rtt(&self) -> Duration {
+        self.state.lock().protocol.min_rtt()
+    }
+
     pub fn get_received_bytes(&self) -> u64 {
         self.state.lock().received_bytes
     }

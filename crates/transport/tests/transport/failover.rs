@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use lazypage_core::transport::{CallOptions, Transport};
@@ -52,7 +52,8 @@ async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
         let cluster = TestCluster::start(2).await;
         let transport = NativeTransport::new(&cluster.build_config(Protocol::Auto)).unwrap();
         let leader_index = find_current_node(&cluster, &transport).await;
-        let hint = Frame::Route { endpoint: cluster.endpoints[leader_index].clone() };
+        let hint =
+            Frame::Route { endpoint: cluster.endpoints[leader_index].clone(), successor_hash: 0 };
         *cluster.handlers[leader_index].behavior.lock() =
             Behavior::SendFrames([&[hint], &frames[..]].concat());
         // Two calls suffice, unless a slow handshake with the other node is hedged to the leader.
@@ -113,6 +114,29 @@ async fn call_survives_a_black_hole_before_and_after_the_handshake() {
         run_exchange(&transport, 1, 1000).await.unwrap();
         transport.disconnect();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reply_from_a_silent_node_fails_once_another_node_answers() {
+    let cluster = TestCluster::start(2).await;
+    let blocked_peers = BlockedPeers::default();
+    let link = Link::new(LinkProfile::default(), 1).with_blocked_peers(blocked_peers.clone());
+    let options =
+        TransportOptions { connect_hedge_delay: LONG_TIMEOUT, ..build_link_options(&link) };
+    let transport =
+        NativeTransport::with_options(&cluster.build_config(Protocol::Quic), options).unwrap();
+    // This reply is too long to be buffered.
+    let mut frames =
+        transport.start_call(build_envelope(1, 16 << 20), CallOptions::new(LONG_TIMEOUT));
+    frames.next().await.unwrap().unwrap();
+    let started_index = cluster.handlers.iter().position(|it| it.started_count.load(SeqCst) > 0);
+    let block_time = Instant::now();
+    blocked_peers.set_addresses(vec![cluster.servers[started_index.unwrap()].get_local_address()]);
+    run_exchange(&transport, 1, 1).await.unwrap();
+    let is_before_silence_timeout = block_time.elapsed() < Duration::from_secs(3);
+    let error = frames.collect::<Vec<_>>().await.pop().unwrap().unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.ends_with("closed") || !is_before_silence_timeout, "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -127,7 +127,8 @@ impl ScriptedHandler {
             Behavior::SendRowsFirst if reply_bytes as usize <= ROWS_BYTES => {}
             Behavior::SendRowsFirst => sink.send_frame(&build_frame(0, ROWS_BYTES)).await?,
             Behavior::Route(endpoint) => {
-                sink.send_frame(&Frame::Route { endpoint: endpoint.clone() }).await?
+                sink.send_frame(&Frame::Route { endpoint: endpoint.clone(), successor_hash: 0 })
+                    .await?
             }
             Behavior::Fail(error) => return Err(error.clone()),
             Behavior::SendFrames(frames) => {
