@@ -2,8 +2,8 @@
 """Runs national.toml on six 2-core machines in three zones, of which one fails and returns.
 
 Run it from the project's root after `cargo build --release`, on a machine with 32 cores.
-Further arguments go to `lazypage-sim run`. For the time before, during and after the outage, it prints
-the median and the highest of each second's p99 from wake to first acknowledgement.
+Further arguments go to `lazypage-sim run`. For the time before, during and after the outage, it
+prints the median and the highest of each second's p99 from wake to first acknowledgement.
 """
 
 import argparse

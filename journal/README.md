@@ -104,6 +104,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [raft-recovery](decisions/raft-recovery.md): At every start, a node asks all other voters before it votes.
 - [voter-demotion](decisions/voter-demotion.md): A leader demotes a silent voter, so that one dead node blocks no restart.
 - [placement](decisions/placement.md): Replicas lie on a ring, and leadership follows load.
+- [sync-record](decisions/sync-record.md): A record in the machine's memory lets a restarted process rejoin with a majority.
 - [zones](decisions/zones.md): Every rule counts failure domains in place of servers.
 
 ## Storage

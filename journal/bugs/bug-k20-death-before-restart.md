@@ -1,6 +1,6 @@
 # K20: a death just before another node's restart halts shards
 
-Status: partly fixed. A crash within 6 s of a death still halts. Cached pages now survive a restart in a storage outage
+Status: fixed. A reboot within 6 s of a death still halts, which is a limit of P5
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (a) One follower died,
 and 2 s later the other got SIGTERM. (b) The nodes were restarted in turn during a storage outage.
@@ -43,10 +43,8 @@ demotes it. The limit is 8 s (`replication/graceful_restart_beside_silent_node_h
 (`replication/recover_refuses_two_lost_nodes`). Its safety rule is unchanged: intact logs of at least half of each voter set must answer, and
 these intersect every quorum.
 
-**Not built: a restart after a process crash.** The argument for (a) assumes that only the disk survives. A record of the synced log
-position on tmpfs would survive a process crash too, and show that the log is current. That record alone is not enough. A snapshot of a
-virtual machine rolls back tmpfs with the disk, and another machine may have used the node's id since. So a running peer must also
-confirm that the log's incarnation is the last one, and each start must draw a new one.
+**A restart after a process crash.** The argument for (a) assumes that only the disk survives. A record in `/dev/shm` survives a process
+too, and shows that the log is current: [sync-record.md](../decisions/sync-record.md).
 
 **The disk cache of release 0.4.0** is keyed by content hashes, and fixes (b) on S3 for the pages that a node has read or written:
-[persistent-cache.md](../decisions/persistent-cache.md). Only (a) still fails in `replication/k20_remaining_halts`.
+[persistent-cache.md](../decisions/persistent-cache.md). `replication/k20_remaining_halts` now passes.

@@ -1,7 +1,9 @@
 """The processes of the cluster."""
 
 import argparse
+import contextlib
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -144,6 +146,15 @@ class Cluster:
             process.send_signal(signal_number)
         for process in processes:
             process.wait()
+
+    def delete_sync_records(self, names: Iterable[str]) -> None:
+        """Does to the stopped nodes among `names` what a reboot of their machines does."""
+        for name in set(names) & set(NODES):
+            with contextlib.suppress(FileNotFoundError):
+                log_status = (self.get_data_directory(name) / "log").stat()
+                pattern = f"lazypage-{os.getuid()}/*-{log_status.st_dev}-{log_status.st_ino}"
+                for record_path in Path("/dev/shm").glob(pattern):
+                    record_path.unlink()
 
     def is_server_ready(self, name: str) -> bool:
         port = self.get_port(name) + (6 if name == "s3" else 2 if name in NODES else 4)

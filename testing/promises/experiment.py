@@ -81,6 +81,7 @@ COMBINED_FAULTS = [
     "kill_during_storage_outage",
     "store_wipe_during_store_outage",
     "restart_during_demotion",
+    "crash_after_death",
     "recover_without_node",
     "rolling_restart",
     "rolling_disk_replacement",
@@ -499,8 +500,17 @@ class Experiment:
             cluster.stop_servers([other_node])
             cluster.start_server(other_node)
             time.sleep(self.random.uniform(0, hold_seconds))
+        elif fault == "crash_after_death":
+            cluster.stop_servers([node])
+            time.sleep(self.random.uniform(0, 3))
+            cluster.stop_servers([other_node])
+            cluster.start_server(other_node)
+            has_commits = functools.partial(self.has_commits_since, time.time())
+            if not wait_until(has_commits, RECOVERY_TIMEOUT_SECONDS):
+                self.record_failure("StuckCluster", f"{other_node} did not rejoin without {node}")
         elif scope == "recover_without":
             cluster.stop_servers({*NODES, *scopes[action]})
+            cluster.delete_sync_records(NODES)
             for name in set(NODES) - set(scopes[action]):
                 cluster.start_server(name)
             flags = [f"--lost-node={name}" for name in scopes[action] if name in NODES]
@@ -587,6 +597,8 @@ class Experiment:
         else:
             signal_number = signal.SIGTERM if action == "terminate" else signal.SIGKILL
             cluster.stop_servers(scopes[scope], signal_number)
+            if self.random.random() < 0.5:
+                cluster.delete_sync_records(scopes[scope])
             if action in ("wipe", "rollback"):
                 for name in scopes[scope]:
                     self.replace_disk(name, is_rollback=action == "rollback")
@@ -604,6 +616,11 @@ class Experiment:
             else:
                 cluster.start_server(name)
 
+    def has_commits_since(self, start_time: float) -> bool:
+        """Returns whether every shard has acknowledged a commit after `start_time`."""
+        paths = [self.directory / f"{volume}.progress" for volume in self.volumes[:3]]
+        return all(path.exists() and path.stat().st_mtime > start_time + 0.2 for path in paths)
+
     def wait_for_recovery(self, description: str) -> bool:
         """Waits until all servers are ready and every shard has acknowledged a further commit."""
         start_time = time.time()
@@ -614,10 +631,7 @@ class Experiment:
                     message = f"{name} exited with {process.returncode} after {description}"
                     self.record_failure("ServerExit", message)
                     self.cluster.start_server(name)
-            paths = [self.directory / f"{volume}.progress" for volume in self.volumes[:3]]
-            return self.cluster.is_ready() and all(
-                path.exists() and path.stat().st_mtime > start_time + 0.2 for path in paths
-            )
+            return self.cluster.is_ready() and self.has_commits_since(start_time)
 
         if wait_until(has_recovered, RECOVERY_TIMEOUT_SECONDS):
             return True

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
+use crate::sync_record::{SyncRecord, SyncRecordFile};
+
 /// Numbered segments. The write-ahead log appends to one segment at a time.
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
@@ -27,6 +29,16 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Removes a segment of a corrupt log from the listing, and keeps its bytes for an operator.
     async fn quarantine_segment(&self, segment: u64) -> io::Result<()>;
+
+    /// Returns the last record that a process has written since the machine started.
+    fn read_sync_record(&self) -> Option<SyncRecord> {
+        None
+    }
+
+    /// Keeps `record` in the machine's memory, apart from the segments.
+    fn write_sync_record(&self, _record: SyncRecord) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A short append that extends a file adds this many zeros. The appends that overwrite them change
@@ -51,6 +63,7 @@ struct Directory {
     /// Holds the lock, and makes the creation of a segment durable.
     handle: File,
     open_segment: Mutex<Option<OpenSegment>>,
+    sync_record: Option<SyncRecordFile>,
 }
 
 impl FileDisk {
@@ -66,7 +79,11 @@ impl FileDisk {
         handle.try_lock().map_err(|error| {
             io::Error::other(format!("cannot lock {}: {error}", path.display()))
         })?;
-        Ok(Self(Arc::new(Directory { path, handle, open_segment: Mutex::new(None) })))
+        let sync_record = SyncRecordFile::open(&handle).inspect_err(|error| {
+            tracing::warn!(%error, "cannot keep a sync record, so each restart needs all voters");
+        });
+        let (open_segment, sync_record) = (Mutex::new(None), sync_record.ok());
+        Ok(Self(Arc::new(Directory { path, handle, open_segment, sync_record })))
     }
 
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
@@ -154,5 +171,13 @@ impl Disk for FileDisk {
             fs::rename(&path, path.with_extension("corrupt"))
         })
         .await
+    }
+
+    fn read_sync_record(&self) -> Option<SyncRecord> {
+        self.0.sync_record.as_ref()?.read_record()
+    }
+
+    fn write_sync_record(&self, record: SyncRecord) -> io::Result<()> {
+        self.0.sync_record.as_ref().map_or(Ok(()), |file| file.write_record(record))
     }
 }

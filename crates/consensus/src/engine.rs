@@ -158,7 +158,7 @@ impl Engine {
             Event::Batch(batch) => return self.handle_batch(batch),
             Event::Start(mut replica) => {
                 let group_id = replica.shared.group_id;
-                replica.start_incarnation(&mut self.environment.get_context(group_id), 0);
+                replica.start_replica(&mut self.environment.get_context(group_id));
                 self.replicas.insert(group_id, *replica);
                 self.changed_groups.insert(group_id);
             }

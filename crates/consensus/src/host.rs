@@ -251,7 +251,8 @@ impl Host {
             payload: EntryPayload::Normal(Payload::Commands(vec![command])),
         }));
         let vote = Some(Vote::new(log_id.term, self.get_node_id()));
-        let state = HardState { vote, bound: None, is_trusted: true, ..state };
+        let state =
+            HardState { vote, bound: None, is_trusted: true, recovered_incarnation: 0, ..state };
         [Record::Append(entries), Record::State(Box::new(state))]
     }
 

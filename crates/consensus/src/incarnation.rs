@@ -24,6 +24,24 @@ impl Context<'_> {
         self.read_log(|log| log.incarnations.get(&node_id).copied().unwrap_or(0))
     }
 
+    /// Returns whether the log holds everything that this replica's incarnation has acknowledged, and
+    /// that incarnation has completed its recovery.
+    pub fn has_current_log(&self) -> bool {
+        let incarnation = self.get_incarnation(self.node_id);
+        self.read_log(|log| {
+            log.state.is_trusted
+                && incarnation != 0
+                && log.state.recovered_incarnation == incarnation
+        })
+    }
+
+    /// Fences the previous process of a replica that resumes. The new incarnation stays below every
+    /// drawn one that has superseded the old, so the voters that know such a one still refuse it.
+    pub fn advance_incarnation(&self) {
+        let incarnation = self.get_incarnation(self.node_id).saturating_add(1);
+        self.write_records([Record::Incarnations([(self.node_id, incarnation)].into())]);
+    }
+
     /// Gives this replica an incarnation above both its last one and `superseding`.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub fn draw_incarnation(&self, superseding: Incarnation) {

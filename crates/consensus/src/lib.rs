@@ -43,6 +43,7 @@ mod running;
 mod shared;
 mod state_machine;
 mod state_transfer;
+mod sync_record;
 pub mod testing;
 mod thread;
 mod types;
@@ -55,11 +56,12 @@ pub use era::get_first_term_of_era;
 pub use error::{Error, ProposeError};
 pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;
-pub use markers::{MarkerId, MarkerStore};
+pub use markers::{MarkerId, MarkerStore, ResumptionClaim};
 pub use network::Network;
 pub use proposal::Proposal;
 pub use shared::rank_leaders;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
+pub use sync_record::SyncRecord;
 pub use thread::ConsensusThread;
 pub use types::{
     GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId, RecoveryBlocker,

@@ -16,7 +16,8 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::entry::LogId;
-use crate::{BoxError, GroupId};
+use crate::era::get_era_end;
+use crate::{BoxError, GroupId, NodeId};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -39,6 +40,19 @@ impl MarkerId {
     }
 }
 
+/// A replica's request to continue its last incarnation without the reports of all voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResumptionClaim {
+    /// The marker that a force of the group stores. It also names the group.
+    pub era_end: MarkerId,
+    /// The replica's node.
+    pub node_id: NodeId,
+    /// The incarnation to continue.
+    pub incarnation: u64,
+    /// Tells a repetition of this claim from the claim of another process.
+    pub nonce: u64,
+}
+
 /// Durable storage for markers, which the loss or rollback of one node's disk does not change.
 #[async_trait]
 pub trait MarkerStore: Debug + Send + Sync + 'static {
@@ -47,6 +61,10 @@ pub trait MarkerStore: Debug + Send + Sync + 'static {
 
     /// Returns whether a marker exists. It fails if that is not certain.
     async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError>;
+
+    /// Stores `claim` and returns true, unless its `era_end` exists, or a claim for the same group,
+    /// node and incarnation with another nonce. It must work while one failure domain is down.
+    async fn claim_resumption(&self, claim: ResumptionClaim) -> Result<bool, BoxError>;
 
     /// Returns whether the groups may have grown under a release that stored no markers. Each
     /// leader then stores that of its era.
@@ -84,6 +102,15 @@ impl Markers {
 
     pub fn start_load(&self, log_id: LogId) -> MarkerRequest<bool> {
         self.start_request(log_id, |store, id| async move { store.has_marker(id).await })
+    }
+
+    /// Claims the resumption of `incarnation` in the era of `term`. Without a store, it is refused.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
+    pub fn start_claim(&self, node_id: NodeId, incarnation: u64, term: u64) -> MarkerRequest<bool> {
+        let nonce = rand::random();
+        self.start_request(get_era_end(term), move |store, era_end| async move {
+            store.claim_resumption(ResumptionClaim { era_end, node_id, incarnation, nonce }).await
+        })
     }
 
     /// Returns whether the marker `log_id` is stored. The first call starts to store it.

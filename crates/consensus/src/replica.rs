@@ -9,7 +9,7 @@ use crate::entry::{LogId, Snapshot};
 use crate::era::check_same_era;
 use crate::incarnation::Incarnation;
 use crate::message::{Body, Reply};
-use crate::recovery::{BoundMonitor, ForceMonitor, Recovery};
+use crate::recovery::{BoundMonitor, ForceMonitor, Recovery, RecoveryOutcome};
 use crate::running::RunningReplica;
 use crate::shared::SharedReplica;
 use crate::wal::Record;
@@ -53,8 +53,16 @@ impl GroupReplica {
         }
     }
 
+    /// Starts the first recovery. A current log keeps its incarnation, since it may resume.
+    pub fn start_replica(&mut self, context: &mut Context) {
+        match context.has_current_log() {
+            true => self.handle_tick(context),
+            false => self.start_incarnation(context, 0),
+        }
+    }
+
     /// Starts a recovery under an incarnation above `superseding`. The applied state is kept.
-    pub fn start_incarnation(&mut self, context: &mut Context, superseding: Incarnation) {
+    fn start_incarnation(&mut self, context: &mut Context, superseding: Incarnation) {
         context.draw_incarnation(superseding);
         self.clear_status();
         (self.phase, self.requested_load) = (Phase::Idle, None);
@@ -132,11 +140,16 @@ impl GroupReplica {
         let lost_nodes = self.list_lost_nodes(context);
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let seed_nodes = self.shared.settings.lock().seed_nodes.clone();
-        if !recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_nodes) {
-            let blocker = recovery.send_queries(context, &seed_nodes);
-            return self.publish_blocker(blocker);
+        let outcome =
+            recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_nodes);
+        match outcome {
+            RecoveryOutcome::Pending => {
+                let blocker = recovery.send_queries(context, &seed_nodes);
+                return self.publish_blocker(blocker);
+            }
+            RecoveryOutcome::NeedsNewIncarnation => return self.start_incarnation(context, 0),
+            RecoveryOutcome::Complete => self.publish_blocker(None),
         }
-        self.publish_blocker(None);
         self.requested_load = (context.read_log(|log| log.state.snapshot.clone()))
             .filter(|snapshot| Some(snapshot.log_id) > self.shared.applied.get_log_id());
         match &self.requested_load {

@@ -271,6 +271,10 @@ impl RunningReplica {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.raft.handle_leader_tick(context);
         self.purge_log(context);
+        if let Some((leader, _)) = self.raft.get_followed_leader() {
+            let standby = self.shared.rank_voters().into_iter().find(|node_id| *node_id != leader);
+            self.raft.set_standby(standby == Some(context.node_id));
+        }
         if let Some(term) = self.get_serving_term() {
             for log_id in iter_earlier_era_ends(term) {
                 self.shared.markers.lock().ensure_stored(log_id);

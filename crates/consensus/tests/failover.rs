@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use common::{CommandList, Fixture};
-use lazypage_consensus::HostConfig;
 use lazypage_consensus::testing::{TestCluster, wait_for_leader};
+use lazypage_consensus::{HostConfig, rank_leaders};
 
 #[tokio::test(start_paused = true)]
 async fn followers_with_equal_election_timeouts_do_not_split_the_vote() {
@@ -33,4 +33,25 @@ async fn leader_with_a_stalled_disk_commits_and_is_then_replaced() {
     fixture.commit_on(1, "a").await;
     fixture.wait_for_leader(&[2, 3]).await.propose("b".into()).await.unwrap();
     fixture.wait_for_commands(&[2, 3], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_nearly_always_wins_the_first_election() {
+    let mut win_count = 0;
+    for group_id in 0..60 {
+        let cluster = TestCluster::start(3).await;
+        let replicas = cluster.create_group(group_id, |_| Arc::<CommandList>::default()).await;
+        let ranking = rank_leaders(group_id, &cluster.list_node_ids(), None);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let term = wait_for_leader(&replicas).await.get_status().term;
+        cluster.crash_node(ranking[0]).await;
+        let leader = wait_for_leader(&replicas).await;
+        let result = (leader.get_node_id(), leader.get_status().term);
+        win_count += u32::from(result == (ranking[1], term + 1));
+        for node_id in cluster.list_node_ids() {
+            cluster.crash_node(node_id).await;
+        }
+    }
+    // The other follower draws an equal timeout in 1 of 150 elections.
+    assert!(win_count > 50, "the standby won {win_count} of 60 elections");
 }

@@ -20,7 +20,7 @@ mod server;
 pub mod testing;
 mod topology;
 
-pub use client::{StoreClient, StoreReport};
+pub use client::{AbsenceRule, StoreClient, StoreReport};
 pub use config::{
     LocalReader, ObjectStorage, ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning,
     open_object_storage,

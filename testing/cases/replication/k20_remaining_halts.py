@@ -1,8 +1,8 @@
-"""K20, the part that remains, which is a documented limit of P5.2.
+"""K20, its second part.
 Input: (a) one follower dies, and 2 s later the other crashes and restarts. (b) Object storage answers
 503 while the nodes are restarted in turn with SIGTERM.
 Expected: two nodes with intact disks run, so a device with resident pages commits.
-Fault: in (a) the shard halts until `cluster recover`. In (b) the disk cache has the pages.
+a1908d29: in (a) the shard halts until `cluster recover`. In (b) the disk cache has the pages.
 """
 
 import signal

@@ -19,7 +19,7 @@ def run_scenario(name: str, lost_ids: list[int]) -> None:
         deployment.run_client("volume", "create", volume, check=True)
         deployment.run_sql(volume, "CREATE TABLE job(id); INSERT INTO job VALUES (1)")
         assert deployment.run_sql(volume, "SELECT id FROM job") == [[1]]
-    deployment.kill_machines()
+    deployment.cut_power()
     for machine_id in set(deployment.base_ports) - set(lost_ids):
         deployment.start_machine(machine_id)
     flags = [f"--lost-node=node{machine_id}" for machine_id in lost_ids]

@@ -39,7 +39,7 @@ def check_recovery(label, replaces_machine):
     def list_checkpoints():
         return {name for name in list(s3_mock.objects) if "/checkpoints/" in name}
 
-    deployment.kill_machines()
+    deployment.cut_power()
     old_checkpoints = list_checkpoints()
     for machine_id in deployment.base_ports.keys() - {2}:
         deployment.start_machine(machine_id)

@@ -208,6 +208,9 @@ impl FaultInjector {
         self.is_damage_visible = kind == "wipes";
         match kind {
             "wipes" => image.clear(),
+            "rollbacks" if random_bool(0.3) => {
+                image = world.restore_machine_memory(node_id).unwrap_or(image);
+            }
             "rollbacks" => image = choose_value(&self.backups[&node_id]).cloned().unwrap_or(image),
             _ => {
                 let bytes = image.values_mut().flatten();

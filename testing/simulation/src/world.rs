@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryMarkerStore, MemoryNetwork};
 use lazypage_consensus::{
-    GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker, get_first_term_of_era,
+    GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker, SyncRecord,
+    get_first_term_of_era,
 };
 use lazypage_core::{Result, bail};
 use lazypage_layers::CompactionPolicy;
@@ -17,6 +18,7 @@ use lazypage_placement::{Directory, METADATA_GROUP_ID, NodeAddress, PlacementCon
 use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{Shard, ShardConfig, WallClock};
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use rand::{random, random_range};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +31,8 @@ use crate::node::Node;
 pub const HISTORY_HASH: &str = "history_hash";
 /// How long the cluster may take to become available after the faults end.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+type MachineSnapshot = (DiskImage, Option<SyncRecord>);
 
 pub struct World {
     /// Holds the token key and the history.
@@ -53,6 +57,8 @@ pub struct World {
     /// The stored topology of each stopped node whose disk is intact.
     directories: Mutex<BTreeMap<NodeId, Arc<Directory>>>,
     failing_disks: Mutex<BTreeSet<NodeId>>,
+    /// The disk and the sync record of each machine, at each time when only its process had stopped.
+    machine_snapshots: Mutex<BTreeMap<NodeId, Vec<MachineSnapshot>>>,
     counters: Arc<Mutex<BTreeMap<&'static str, u64>>>,
 }
 
@@ -150,6 +156,7 @@ impl World {
             nodes: Mutex::default(),
             directories: Mutex::default(),
             failing_disks: Mutex::default(),
+            machine_snapshots: Mutex::default(),
             counters: Arc::default(),
         }
     }
@@ -163,7 +170,9 @@ impl World {
     }
 
     pub fn get_counters(&self) -> BTreeMap<&'static str, u64> {
-        self.counters.lock().clone()
+        let mut counters = self.counters.lock().clone();
+        counters.insert("resumptions", self.marker_store.count_resumptions() as u64);
+        counters
     }
 
     /// Counts `count` events, and adds `value` and the time to the history hash.
@@ -256,12 +265,12 @@ impl World {
         }
     }
 
-    /// Cuts the power of all of `node_ids` at the same instant.
+    /// Stops all of `node_ids` at the same instant. Half of the time, their machines keep running.
     pub async fn crash_nodes(&self, node_ids: impl IntoIterator<Item = NodeId>) {
-        let mut hosts = Vec::new();
+        let (mut hosts, is_power_loss) = (Vec::new(), rand::random_bool(0.5));
         for node_id in node_ids {
             let Some(node) = self.nodes.lock().remove(&node_id) else { continue };
-            tracing::info!(node_id, "crashing a node");
+            tracing::info!(node_id, is_power_loss, "crashing a node");
             self.count_event("crashes");
             for shard in (0..self.shard_config.shard_count).filter_map(|id| node.get_shard(id)) {
                 let statistics = shard.get_statistics();
@@ -271,7 +280,15 @@ impl World {
                 self.add_to_counter("deleted_objects", statistics.deleted_object_count);
             }
             node.stop_services();
-            self.disks[&node_id].cut_power();
+            let disk = &self.disks[&node_id];
+            match is_power_loss {
+                true => disk.cut_power(),
+                false => {
+                    disk.kill_process();
+                    let snapshot = (disk.get_image(), disk.get_sync_record());
+                    self.machine_snapshots.lock().entry(node_id).or_default().push(snapshot);
+                }
+            }
             self.directories.lock().insert(node_id, node.directory.clone());
             hosts.extend(self.network.detach_host(node_id));
         }
@@ -282,6 +299,17 @@ impl World {
     pub fn replace_disk(&self, node_id: NodeId, image: DiskImage) {
         self.disks[&node_id].set_image(image);
         self.directories.lock().remove(&node_id);
+    }
+
+    /// Restores the memory of a stopped node's machine from a recent snapshot, and returns that
+    /// snapshot's disk.
+    pub fn restore_machine_memory(&self, node_id: NodeId) -> Option<DiskImage> {
+        let snapshots = self.machine_snapshots.lock();
+        let recent = snapshots.get(&node_id)?.iter().rev().take(3);
+        let (image, sync_record) = recent.choose(&mut rand::rng())?.clone();
+        self.count_event("restored_machine_snapshots");
+        self.disks[&node_id].set_sync_record(sync_record);
+        Some(image)
     }
 
     /// Makes a running node's disk fail until the node restarts.

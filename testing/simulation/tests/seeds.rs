@@ -31,6 +31,8 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
         "bad_disks_in_joint_memberships",
         "bad_disks_with_two_voters",
         "recoveries_without_a_node",
+        "resumptions",
+        "restored_machine_snapshots",
         "partitions",
         "power_losses",
         "wipes",

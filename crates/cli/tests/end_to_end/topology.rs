@@ -7,6 +7,7 @@ use std::{
 };
 
 use lazypage_cluster::Role;
+use lazypage_consensus::{Disk as _, FileDisk, SyncRecord};
 use lazypage_core::PageSize;
 use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
 
@@ -16,6 +17,12 @@ const VOLUME_COUNT: usize = 8;
 
 fn build_page(lsn: u64) -> Vec<u8> {
     lsn.to_le_bytes().repeat(PAGE_SIZE / 8)
+}
+
+/// Does to the stopped node `name` what a reboot of its machine does.
+fn clear_sync_record(cluster: &TestCluster, name: &str) {
+    let disk = FileDisk::open(cluster.layout().data_directory(name).join("log")).unwrap();
+    disk.write_sync_record(SyncRecord::default()).unwrap();
 }
 
 /// Ends the load when the scenario returns or panics.
@@ -152,6 +159,7 @@ fn status_names_the_voter_that_blocks_a_recovery() {
     let [dead_name, restarted_name] = [0, 1].map(|index| format!("node{}", replicas[index]));
     cluster.kill_process(&dead_name).unwrap();
     cluster.kill_process(&restarted_name).unwrap();
+    clear_sync_record(&cluster, &restarted_name);
     cluster.start_process(&restarted_name).unwrap();
     let expected_reason = format!("nodes {{{}}} do not answer", replicas[0]);
     wait_until("the status lists the blocked replica", || {
@@ -253,6 +261,8 @@ fn survivors_of_a_power_loss_keep_every_commit_and_the_volume_ids() {
     cluster.kill_process("node1").unwrap();
     commit_to_each_volume(2);
     cluster.kill_all().unwrap();
+    clear_sync_record(&cluster, "node1");
+    clear_sync_record(&cluster, "node2");
 
     for name in ["store1", "store2", "node1", "node2"] {
         cluster.start_process(name).unwrap();

@@ -6,6 +6,7 @@
 //! - `membership` is the newest one in the log, whether or not it is committed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -17,6 +18,9 @@ use crate::era::check_same_era;
 use crate::message::VoteRequest;
 use crate::wal::{GroupLog, Record};
 use crate::{Error, NodeId};
+
+/// The delay before a campaign, in heartbeat intervals.
+const ELECTION_DELAY_INTERVALS: Range<f64> = 4.0..5.5;
 
 /// The prefix of the local log that is known to equal the log of the current term's leader.
 #[derive(Default)]
@@ -99,6 +103,8 @@ pub(crate) struct Raft {
     pub(super) election_deadline: Instant,
     /// The sequence number of the write of this replica's last vote for itself.
     pub(super) campaign_sequence: u64,
+    /// Whether this replica should succeed its leader.
+    pub(super) is_standby: bool,
     /// The node that an operator has declared lost.
     pub(super) lost_node: Option<NodeId>,
     /// A snapshot from the leader, which the caller should load.
@@ -108,7 +114,7 @@ pub(crate) struct Raft {
 /// Draws the delay before a replica without a leader campaigns.
 #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
 pub(super) fn draw_election_delay(context: &Context) -> Duration {
-    context.heartbeat_interval.mul_f64(rand::random_range(4.0..5.5))
+    context.heartbeat_interval.mul_f64(rand::random_range(ELECTION_DELAY_INTERVALS))
 }
 
 /// Returns for how long after a leader's request a follower refuses pre-votes.
@@ -134,6 +140,7 @@ impl Raft {
             pre_election: None,
             election_deadline: context.now + delay,
             campaign_sequence: 0,
+            is_standby: false,
             lost_node: None,
             offered_snapshot: None,
         }
@@ -169,6 +176,10 @@ impl Raft {
         let transfer = self.leader.as_ref().and_then(|leader| leader.transfer.as_ref());
         self.accepted.synced_end < self.accepted.end
             || transfer.is_some_and(|it| matches!(it.phase, TransferPhase::Syncing(_)))
+    }
+
+    pub fn set_standby(&mut self, is_standby: bool) {
+        self.is_standby = is_standby;
     }
 
     pub fn set_lost_node(&mut self, node_id: Option<NodeId>) {
@@ -209,8 +220,12 @@ impl Raft {
     }
 
     pub(super) fn postpone_election(&mut self, context: &Context) {
-        self.election_deadline =
-            context.now + get_leader_lease(context) + draw_election_delay(context);
+        // The standby campaigns first, since another winner would transfer leadership to it.
+        let delay = match self.is_standby {
+            true => context.heartbeat_interval.mul_f64(ELECTION_DELAY_INTERVALS.start),
+            false => draw_election_delay(context),
+        };
+        self.election_deadline = context.now + get_leader_lease(context) + delay;
     }
 
     /// Writes consecutive entries, which replace any from the first one's index on.

@@ -15,6 +15,8 @@
 //! leader reports what it has counted instead of its whole log, and otherwise the bound is
 //! stored together with a copy of those entries.
 //! No bound is ever lowered: see `journal/decisions/raft-recovery.md`.
+//!
+//! A process that restarts on a machine that kept running needs only a majority: see `resumption`.
 
 mod bound_monitor;
 mod force_monitor;
@@ -22,7 +24,8 @@ mod log_copy;
 mod marker_check;
 mod queries;
 mod reports;
+mod resumption;
 
 pub(crate) use bound_monitor::BoundMonitor;
 pub(crate) use force_monitor::ForceMonitor;
-pub(crate) use queries::{Recovery, send_report};
+pub(crate) use queries::{Recovery, RecoveryOutcome, send_report};

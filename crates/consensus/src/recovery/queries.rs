@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use super::log_copy::LogCopy;
 use super::marker_check::MarkerCheck;
 use super::reports::Reports;
+use super::resumption::Resumption;
 use crate::context::Context;
 use crate::entry::LogId;
 use crate::markers::Markers;
@@ -39,6 +40,15 @@ pub(crate) fn send_report(
     context.send_after_sync(target, Reply::Report { nonce, report });
 }
 
+pub(crate) enum RecoveryOutcome {
+    Pending,
+    /// The result is written. The write need not be durable yet: every later vote, acknowledgement
+    /// and report waits for it.
+    Complete,
+    /// The replica need not or may not resume, and must recover under a new incarnation.
+    NeedsNewIncarnation,
+}
+
 /// A recovery in progress.
 pub(crate) struct Recovery {
     /// Proves that a report was built after this recovery began.
@@ -53,6 +63,8 @@ pub(crate) struct Recovery {
     blocked_time: Instant,
     copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
+    /// Present if this recovery runs under the incarnation of the previous one.
+    resumption: Option<Resumption>,
     /// What blocks the recovery, other than missing reports.
     blocker: Option<RecoveryBlocker>,
 }
@@ -71,6 +83,7 @@ impl Recovery {
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
             copy: None,
             marker_check: None,
+            resumption: Resumption::start(context),
             blocker: None,
         }
     }
@@ -160,27 +173,37 @@ impl Recovery {
         }
     }
 
-    /// Writes the result and returns true, if the reports suffice. The write need not be durable
-    /// yet: every later vote, acknowledgement and report waits for it.
+    /// Writes the result if the reports suffice.
     pub fn try_complete(
         &mut self,
         context: &Context,
         markers: &Markers,
         seed_nodes: &BTreeSet<NodeId>,
         mut lost_nodes: BTreeSet<NodeId>,
-    ) -> bool {
+    ) -> RecoveryOutcome {
         self.blocker = None;
         if let Some(&node_id) = lost_nodes.iter().find(|id| self.get_copy_cursor(**id).is_some()) {
             self.reports.remove_report(node_id);
         }
         if self.reports.would_discard_entries(&self.own_report) {
             self.blocker = Some(RecoveryBlocker::EntriesAfterFork);
-            return false;
+            return RecoveryOutcome::Pending;
         }
-        let Some(membership) = self.reports.get_newest_membership() else { return false };
+        let Some(membership) = self.reports.get_newest_membership() else {
+            return RecoveryOutcome::Pending;
+        };
         MarkerCheck::follow_membership(&mut self.marker_check, context, markers, membership);
-        if !self.reports.is_complete(&lost_nodes) {
-            return false;
+        match (&mut self.resumption, self.reports.is_complete(&lost_nodes)) {
+            (None, true) => {}
+            (Some(_), true) => return RecoveryOutcome::NeedsNewIncarnation,
+            (Some(resumption), false) if self.reports.has_intact_quorum() => {
+                match resumption.poll_claim(context, markers) {
+                    Some(true) => {}
+                    Some(false) => return RecoveryOutcome::NeedsNewIncarnation,
+                    None => return RecoveryOutcome::Pending,
+                }
+            }
+            (_, false) => return RecoveryOutcome::Pending,
         }
         if let Some(check) = &self.marker_check {
             let voters = membership.configuration.list_voters();
@@ -215,16 +238,19 @@ impl Recovery {
                     || needs_members
                     || (check.is_found() && !have_all_answered)
                 {
-                    return false;
+                    return RecoveryOutcome::Pending;
                 }
             }
         }
         if !self.advance_copy() {
-            return false;
+            return RecoveryOutcome::Pending;
+        }
+        if self.resumption.is_some() {
+            context.advance_incarnation();
         }
         context.write_records(
             context.read_log(|log| self.reports.build_records(log, self.copy.as_ref())),
         );
-        true
+        RecoveryOutcome::Complete
     }
 }

@@ -108,6 +108,14 @@ impl Reports {
             || (!lost_nodes.is_empty() && self.is_complete_without(lost_nodes))
     }
 
+    /// Returns whether this node and a quorum of the newest membership have intact logs of its era.
+    pub fn has_intact_quorum(&self) -> bool {
+        self.is_vouching(&self.node_id)
+            && self.get_newest_membership().is_some_and(|membership| {
+                membership.configuration.is_quorum(|node_id| self.is_vouching(&node_id))
+            })
+    }
+
     /// Returns whether all voters but `lost_nodes` have answered, and every quorum includes one
     /// whose log is intact.
     fn is_complete_without(&self, lost_nodes: &BTreeSet<NodeId>) -> bool {
@@ -215,7 +223,9 @@ impl Reports {
             false => Record::Append(copied.unwrap_or_default()),
         };
         let vote = Some(self.select_vote());
-        let state = HardState { vote, purged, snapshot, bound, is_trusted: true };
+        let recovered_incarnation = log.incarnations.get(&self.node_id).copied().unwrap_or(0);
+        let state =
+            HardState { vote, purged, snapshot, bound, is_trusted: true, recovered_incarnation };
         let mut records = vec![entries, Record::State(Box::new(state))];
         if self.get_fork_points() != log.fork_points {
             records.push(Record::ForkPoints(self.get_fork_points().to_vec()));

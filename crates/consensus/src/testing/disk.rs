@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::Disk;
+use crate::{Disk, SyncRecord};
 
 /// The durable content of a [`MemoryDisk`], by segment number.
 pub type DiskImage = BTreeMap<u64, Vec<u8>>;
@@ -19,7 +19,8 @@ struct State {
     segments: DiskImage,
     /// The append in progress.
     unsynced: Option<(u64, Vec<u8>)>,
-    /// Counts power losses. A handle from before the last one no longer works.
+    sync_record: Option<SyncRecord>,
+    /// Counts crashes. A handle from before the last one no longer works.
     generation: u64,
     max_sync_delay: Duration,
     is_failing: bool,
@@ -36,6 +37,7 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(State {
             segments: DiskImage::new(),
             unsynced: None,
+            sync_record: None,
             generation: 0,
             max_sync_delay: Duration::ZERO,
             is_failing: false,
@@ -43,13 +45,29 @@ impl MemoryDisk {
         })))
     }
 
-    /// Returns a handle that works until the next power loss.
+    /// Returns a handle that works until the next crash.
     pub fn open_handle(&self) -> Arc<dyn Disk> {
         Arc::new(Handle { disk: self.clone(), generation: self.0.lock().generation })
     }
 
-    /// Keeps a random prefix of the unsynced write, and invalidates all handles.
+    /// Like [`Self::kill_process`], and also loses the sync record.
     pub fn cut_power(&self) {
+        self.kill_process();
+        self.set_sync_record(None);
+    }
+
+    /// Returns the sync record, which is in the machine's memory.
+    pub fn get_sync_record(&self) -> Option<SyncRecord> {
+        self.0.lock().sync_record
+    }
+
+    /// Replaces the sync record, as the restore of a snapshot of the machine's memory does.
+    pub fn set_sync_record(&self, record: Option<SyncRecord>) {
+        self.0.lock().sync_record = record;
+    }
+
+    /// Keeps a random prefix of the unsynced write, and invalidates all handles.
+    pub fn kill_process(&self) {
         let state = &mut *self.0.lock();
         state.generation += 1;
         if let Some((segment, data)) = state.unsynced.take() {
@@ -75,7 +93,7 @@ impl MemoryDisk {
 
     /// Replaces the content: with an empty image to wipe the disk, or an earlier one to roll it back.
     pub fn set_image(&self, image: DiskImage) {
-        self.cut_power();
+        self.kill_process();
         self.0.lock().segments = image;
     }
 }
@@ -129,5 +147,13 @@ impl Disk for Handle {
 
     async fn quarantine_segment(&self, segment: u64) -> io::Result<()> {
         self.delete_segment(segment).await
+    }
+
+    fn read_sync_record(&self) -> Option<SyncRecord> {
+        self.disk.get_sync_record()
+    }
+
+    fn write_sync_record(&self, record: SyncRecord) -> io::Result<()> {
+        self.with_state(|state| Some(state.sync_record.replace(record))).map(drop)
     }
 }

@@ -92,8 +92,14 @@ impl TestCluster {
 
     /// Stops a node and discards its unsynced writes. Does nothing if it is not running.
     pub async fn crash_node(&self, node_id: NodeId) {
+        self.kill_process(node_id).await;
+        self.get_disk(node_id).cut_power();
+    }
+
+    /// Like [`Self::crash_node`], on a machine that keeps running and so keeps its sync record.
+    pub async fn kill_process(&self, node_id: NodeId) {
         if let Some(host) = self.network.detach_host(node_id) {
-            self.get_disk(node_id).cut_power();
+            self.get_disk(node_id).kill_process();
             host.shutdown().await;
         }
     }

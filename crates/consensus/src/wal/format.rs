@@ -10,7 +10,7 @@ use lazypage_format::legacy::{Layout, server::LOG_ITEM};
 use serde::{Deserialize, Serialize};
 
 use super::group_log::Record;
-use crate::{GroupId, NodeId};
+use crate::{GroupId, NodeId, SyncRecord};
 
 const MAGIC: [u8; 4] = *b"LZWL";
 /// Version 2 only adds kinds of items and records. Version 4 has tagged fields. No release wrote 3.
@@ -33,6 +33,8 @@ pub(super) enum Item {
 pub(super) struct DecodedSegment {
     pub items: Vec<Item>,
     pub end: SegmentEnd,
+    /// The sync record after each valid frame.
+    pub sync_records: Vec<SyncRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,12 +82,16 @@ fn parse_frame(data: &[u8], segment: u64, offset: usize) -> Option<(u32, &[u8])>
 pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSegment> {
     let mut items = Vec::new();
     let mut offset = 0;
+    let mut sync_records = Vec::<SyncRecord>::new();
     while let Some((version, mut payload)) = parse_frame(data, segment, offset) {
         if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(io::Error::other(format!(
                 "segment {segment} has format version {version}; expected {FORMAT_VERSION}"
             )));
         }
+        let previous_record = sync_records.last().copied().unwrap_or_default();
+        sync_records
+            .push(previous_record.add_frame(segment, &data[offset..][..FRAME_HEADER_BYTES]));
         offset += FRAME_HEADER_BYTES + payload.len();
         while !payload.is_empty() {
             let item = Layout::from_version(version).take_value(&LOG_ITEM, &mut payload).map_err(
@@ -103,5 +109,5 @@ pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSeg
     } else {
         SegmentEnd::Torn
     };
-    Ok(DecodedSegment { items, end })
+    Ok(DecodedSegment { items, end, sync_records })
 }

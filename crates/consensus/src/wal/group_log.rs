@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::entry::{Entry, EntryPayload, LogId, Payload, Snapshot, StoredMembership, Vote};
-use crate::incarnation::Incarnations;
+use crate::incarnation::{Incarnation, Incarnations};
 
 /// What a replica may once have acknowledged and does not hold now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub(crate) struct HardState {
     pub bound: Option<LogBound>,
     /// The group was bootstrapped or recovered on this disk, and no loss was detected since.
     pub is_trusted: bool,
+    /// The incarnation that completed the last recovery, or 0 if the log may have lost records since.
+    pub recovered_incarnation: Incarnation,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use format::{FRAME_HEADER_BYTES, Item};
 pub(crate) use group_log::{GroupLog, HardState, LogBound, Record};
 
-use crate::{Disk, GroupId, NodeId, SyncStatistics};
+use crate::{Disk, GroupId, NodeId, SyncRecord, SyncStatistics};
 
 /// How far the log is durable. Writes are numbered from 1.
 #[derive(Default)]
@@ -153,6 +153,8 @@ impl State {
 pub(crate) struct Wal {
     state: Mutex<State>,
     disk: Arc<dyn Disk>,
+    /// The sync record after the frames that [`Self::open`] wrote.
+    initial_sync_record: SyncRecord,
     frame_queued: Notify,
     sync_state: watch::Sender<SyncState>,
 }
@@ -183,8 +185,9 @@ impl Wal {
             statistics: SyncStatistics::default(),
         };
         state.start_segment(&group_ids);
+        let mut initial_sync_record = SyncRecord::default();
         for mut frame in std::mem::take(&mut state.queue) {
-            if let Err(error) = write_frame(&*disk, &mut frame).await {
+            if let Err(error) = write_frame(&*disk, &mut frame, &mut initial_sync_record).await {
                 // Otherwise each failed start would leave a full disk fuller.
                 let _ = disk.delete_segment(frame.segment).await;
                 return Err(error);
@@ -200,7 +203,8 @@ impl Wal {
             }
         }
         let sync_state = watch::Sender::default();
-        Ok(Self { state: Mutex::new(state), disk, frame_queued: Notify::new(), sync_state })
+        let (state, frame_queued) = (Mutex::new(state), Notify::new());
+        Ok(Self { state, disk, initial_sync_record, frame_queued, sync_state })
     }
 
     /// Calls `read` with the log of `group_id`, which includes records that are not yet durable.
@@ -310,12 +314,13 @@ impl Wal {
 
     /// Writes queued frames until the disk fails, which closes the log.
     pub async fn run_writer(&self) {
+        let mut sync_record = self.initial_sync_record;
         loop {
             let Some(mut frame) = self.take_frame() else {
                 self.frame_queued.notified().await;
                 continue;
             };
-            if let Err(error) = write_frame(&*self.disk, &mut frame).await {
+            if let Err(error) = write_frame(&*self.disk, &mut frame, &mut sync_record).await {
                 return self.close(&error);
             }
             self.record_sync(frame.sequence);
@@ -332,7 +337,14 @@ impl Wal {
     }
 }
 
-async fn write_frame(disk: &dyn Disk, frame: &mut Frame) -> io::Result<()> {
+/// Makes `frame` durable, and then stores `sync_record`, to which it adds the frame.
+async fn write_frame(
+    disk: &dyn Disk,
+    frame: &mut Frame,
+    sync_record: &mut SyncRecord,
+) -> io::Result<()> {
     format::seal_frame(&mut frame.data, frame.segment, frame.offset);
-    disk.append_and_sync(frame.segment, std::mem::take(&mut frame.data)).await
+    *sync_record = sync_record.add_frame(frame.segment, &frame.data[..FRAME_HEADER_BYTES]);
+    disk.append_and_sync(frame.segment, std::mem::take(&mut frame.data)).await?;
+    disk.write_sync_record(*sync_record)
 }

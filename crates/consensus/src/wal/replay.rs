@@ -41,6 +41,7 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
         replay.is_corrupt |= decoded.end == SegmentEnd::Corrupt;
     }
 
+    let mut sync_records = Vec::new();
     for segment in needed_segments.clone().into_iter().flatten() {
         if replay.segments.binary_search(&segment).is_err() {
             replay.is_corrupt = true;
@@ -53,6 +54,7 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
             SegmentEnd::Torn => is_last,
             SegmentEnd::Corrupt => false,
         };
+        sync_records.extend(decoded.sync_records);
         for item in decoded.items {
             match item {
                 Item::Record(group_id, record) => {
@@ -71,6 +73,11 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
     replay.is_corrupt |= replay.groups.values().any(GroupLog::has_gap);
     if replay.is_corrupt {
         replay.groups.values_mut().for_each(GroupLog::mark_damaged);
+    }
+    // The process may have ended between the write of a frame and that of its sync record.
+    let last_records = &sync_records[sync_records.len().saturating_sub(2)..];
+    if !disk.read_sync_record().is_some_and(|record| last_records.contains(&record)) {
+        replay.groups.values_mut().for_each(|log| log.state.recovered_incarnation = 0);
     }
     Ok(replay)
 }

@@ -101,6 +101,13 @@ impl Fixture {
         self.start_replica(node_id);
     }
 
+    /// Restarts the process of `node_id` on a machine that keeps running.
+    pub async fn restart_process(&mut self, node_id: NodeId) {
+        self.cluster.kill_process(node_id).await;
+        self.cluster.restart_node(node_id).await;
+        self.start_replica(node_id);
+    }
+
     pub async fn restart_with_image(&mut self, node_id: NodeId, image: DiskImage) {
         self.cluster.crash_node(node_id).await;
         self.cluster.get_disk(node_id).set_image(image);

@@ -79,8 +79,9 @@ impl ObjectStore for StoreClient {
             Some(GetRange::Offset(start)) => ByteRange::Bounded(start..u64::MAX),
             Some(GetRange::Suffix(length)) => ByteRange::Suffix(length),
         };
-        let found =
-            self.get_object(location.as_ref(), byte_range.clone()).await.map_err(convert_error)?;
+        let absence_rule = options.extensions.get().copied().unwrap_or_default();
+        let found = self.get_object(location.as_ref(), byte_range.clone(), absence_rule).await;
+        let found = found.map_err(convert_error)?;
         let (info, content) = found.ok_or_else(|| Error::NotFound {
             path: location.to_string(),
             source: "no store has it".into(),

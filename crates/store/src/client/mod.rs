@@ -15,6 +15,7 @@ use lazypage_transport::keys::PeerIdentity;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+pub use self::read::AbsenceRule;
 use crate::membership::{Member, Membership};
 use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, count_domains};
 use crate::topology::Topology;

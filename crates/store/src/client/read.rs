@@ -8,11 +8,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 use lazypage_core::Result;
 
 use super::StoreClient;
 use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request};
-use crate::ranking::{rank_stores, select_placements};
+use crate::ranking::{COPY_COUNT, rank_stores, select_placements};
 use crate::topology::{Lane, StoreHandle};
 
 /// A read goes to one more store after this delay plus its length at `HEDGE_BYTES_PER_SECOND`.
@@ -23,7 +24,26 @@ const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
 /// The length assumed for a read to the end of an object.
 const MAX_ESTIMATED_READ_BYTES: u64 = 32 << 20;
 
+/// An extension of a get, which says when the stores' denials show that an object does not exist.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AbsenceRule {
+    /// Every store denies it, except those of one failure domain that are dead.
+    #[default]
+    AllLiveStores,
+    /// Every store outside one failure domain denies it. This does not wait for `dead_timeout`, but
+    /// misses an object that is only in that domain because another store has just lost its disk.
+    AllButOneDomain,
+}
+
 impl StoreClient {
+    /// Returns whether `stores` are all in one failure domain, and there are at least three.
+    fn is_one_of_three_domains(&self, stores: &[Arc<StoreHandle>]) -> bool {
+        let (membership, members) = (self.topology.get_membership(), self.topology.list_stores());
+        let domains = members.iter().map(|(store, _)| membership.get_verified_domain(&store.name));
+        domains.unique().count() >= COPY_COUNT
+            && stores.iter().map(|store| membership.get_verified_domain(&store.name)).all_equal()
+    }
+
     /// Returns `range` of an object if a store on this machine has it in the kernel's page cache.
     /// It never waits.
     pub fn try_read_local(&self, key: &str, range: std::ops::Range<u64>) -> Option<Bytes> {
@@ -36,19 +56,21 @@ impl StoreClient {
         &self,
         key: &str,
         range: ByteRange,
+        absence_rule: AbsenceRule,
     ) -> Result<Option<(ObjectInfo, Bytes)>> {
-        if let Ok(Some(found)) = self.search_stores(key, &range).await {
+        if let Ok(Some(found)) = self.search_stores(key, &range, absence_rule).await {
             return Ok(Some(found));
         }
         // The object may have moved during the search, or to a store that is not yet known.
         self.topology.refresh_membership().await?;
-        self.search_stores(key, &range).await
+        self.search_stores(key, &range, absence_rule).await
     }
 
     async fn search_stores(
         &self,
         key: &str,
         range: &ByteRange,
+        absence_rule: AbsenceRule,
     ) -> Result<Option<(ObjectInfo, Bytes)>> {
         let estimated_length = match range {
             ByteRange::Bounded(range) => range.end.saturating_sub(range.start),
@@ -73,7 +95,10 @@ impl StoreClient {
             let is_local_copy = is_placement && store.is_local();
             (!store.is_reachable(), store.is_slow(), !is_placement, !is_local_copy)
         });
-        let mut required_stores = self.topology.list_required_stores();
+        let mut required_stores = match absence_rule {
+            AbsenceRule::AllLiveStores => self.topology.list_required_stores(),
+            AbsenceRule::AllButOneDomain => members.clone(),
+        };
         let mut stores = stores.into_iter().cloned();
         let mut reads = FuturesUnordered::new();
         let (mut last_error, mut hedged_stores) = (None, Vec::new());
@@ -106,7 +131,10 @@ impl StoreClient {
                 }
                 Some((Ok((Reply::Absent, _)), store)) => {
                     required_stores.retain(|required| !Arc::ptr_eq(required, &store));
-                    if required_stores.is_empty() {
+                    if required_stores.is_empty()
+                        || (absence_rule == AbsenceRule::AllButOneDomain
+                            && self.is_one_of_three_domains(&required_stores))
+                    {
                         return Ok(None);
                     }
                 }
