@@ -191,6 +191,10 @@ impl Connection {
         self.update_options(py, |options| options.begins_with_savepoint = is_enabled)
     }
 
+    fn set_reserves_each_write(&self, py: Python<'_>, is_enabled: bool) -> PyResult<()> {
+        self.update_options(py, |options| options.reserves_each_write = is_enabled)
+    }
+
     fn keep_repeated_reads(&self, py: Python<'_>) -> PyResult<()> {
         self.update_options(py, |options| options.keeps_repeated_reads = true)
     }

@@ -36,9 +36,12 @@ use lazypage_core::{PageSize, error};
 use pyo3::prelude::*;
 
 use crate::{
-    convert::{convert_error, parse_seconds, run_blocking},
+    convert::{
+        ReadTokens, build_script, build_write_options, convert_error, parse_seconds, run_blocking,
+    },
     history::Commit,
     replica::Replica,
+    results::{QueryResult, WriteResult},
 };
 
 /// The C library's allocator takes a fifth of a resident query's time.
@@ -87,6 +90,33 @@ impl Client {
         let mut settings = ConnectionSettings::default();
         settings.set_user_version(user_version);
         Ok(Replica::new(run_blocking(py, open_replica)?.with_settings(settings)))
+    }
+
+    #[pyo3(signature = (volume, sql, parameters=None))]
+    fn query_remote(
+        &self,
+        volume: &str,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<QueryResult> {
+        let (py, script) = (sql.py(), build_script(sql, parameters)?);
+        QueryResult::convert(py, run_blocking(py, || self.0.query_remote(volume, &script))?)
+    }
+
+    #[pyo3(signature = (volume, sql, parameters=None, *, mode=None, based_on=None, transaction_id=None))]
+    fn execute_remote(
+        &self,
+        volume: &str,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+        mode: Option<&str>,
+        based_on: Option<ReadTokens>,
+        transaction_id: Option<&str>,
+    ) -> PyResult<WriteResult> {
+        let (py, script) = (sql.py(), build_script(sql, parameters)?);
+        let options = build_write_options(mode, based_on, transaction_id)?;
+        let result = run_blocking(py, || self.0.execute_remote(volume, &script, &options))?;
+        WriteResult::convert(py, result)
     }
 
     fn set_token(&self, token: &str) {

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json};
+use lazypage_client::{
+    DeleteOptions, Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json,
+};
 use lazypage_core::error;
 use parking_lot::{Mutex, RwLock};
 use pyo3::{
@@ -66,6 +68,24 @@ impl Replica {
             is_idle &= handle.try_close()?;
         }
         Ok(is_idle)
+    }
+
+    /// Closes every handle, and returns the last reference, offline. Returns `None` if it was closed.
+    fn take_replica(&self) -> Result<Option<lazypage_client::Replica>> {
+        let Some(replica) = self.replica.lock().take() else { return Ok(None) };
+        replica.wait_for_own_writes();
+        replica.set_offline(true);
+        let deadline = Instant::now() + CLOSE_TIMEOUT;
+        while !self.try_close_handles()? {
+            if Instant::now() > deadline {
+                return Err(error!(
+                    Unavailable,
+                    "another call keeps the replica's directory locked"
+                ));
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(Some(replica))
     }
 
     fn run_call<T: Send>(
@@ -281,21 +301,19 @@ impl Replica {
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
+        run_blocking(py, || self.take_replica().map(drop))
+    }
+
+    #[pyo3(signature = (*, discard_writes=false))]
+    fn delete(&self, py: Python<'_>, discard_writes: bool) -> PyResult<()> {
+        let options = DeleteOptions { discards_writes: discard_writes };
+        let is_offline = self.run_call(py, |replica| {
+            replica.check_deletable(options).map(|()| replica.get_status().is_offline)
+        })?;
         run_blocking(py, || {
-            let Some(replica) = self.replica.lock().take() else { return Ok(()) };
-            replica.wait_for_own_writes();
-            replica.set_offline(true);
-            let deadline = Instant::now() + CLOSE_TIMEOUT;
-            while !self.try_close_handles()? {
-                if Instant::now() > deadline {
-                    return Err(error!(
-                        Unavailable,
-                        "another call keeps the replica's directory locked"
-                    ));
-                }
-                std::thread::sleep(Duration::from_millis(1));
-            }
-            Ok(())
+            let replica = self.take_replica()?.ok_or_else(describe_closed)?;
+            replica.set_offline(is_offline);
+            replica.delete(options)
         })
     }
 

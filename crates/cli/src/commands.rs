@@ -9,11 +9,13 @@ mod outbox;
 mod page;
 mod rebuild;
 mod recovery;
+mod replica;
 mod server;
 mod shell;
 mod snapshot_choice;
 mod sql;
 mod status;
+mod support;
 mod topology;
 mod transfer;
 mod volume;
@@ -53,13 +55,16 @@ pub enum Command {
         #[command(flatten)]
         snapshot: snapshot_choice::SnapshotChoice,
     },
-    /// Sync a replica and run SQL as one transaction, or open a shell
+    /// Run SQL as one transaction, on a replica or on the servers, or open a shell
     Sql(sql::SqlArguments),
     /// Upload a replica's queued writes and move it to the latest snapshot
     Sync(ReplicaArguments),
     /// Inspect and resolve a replica's queued and refused writes
     #[command(subcommand)]
     Outbox(outbox::OutboxCommand),
+    /// Delete a replica
+    #[command(subcommand)]
+    Replica(replica::ReplicaCommand),
     /// Create, inspect, restore or delete volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
@@ -79,7 +84,7 @@ pub enum Command {
     /// Create access tokens
     #[command(subcommand)]
     Token(credentials::TokenCommand),
-    /// Cut off a device
+    /// List devices, or cut one off
     #[command(subcommand)]
     Device(volume::DeviceCommand),
     /// Generate and rotate certificates and token keys
@@ -110,6 +115,7 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
         Command::Sql(arguments) => sql::run_sql_command(global, &arguments),
         Command::Sync(arguments) => outbox::run_sync_command(&arguments.open_replica(global)?),
         Command::Outbox(command) => outbox::run_outbox_command(global, command),
+        Command::Replica(command) => replica::run_replica_command(global, command),
         Command::Cluster(command) => cluster::run_cluster_command(global, command),
         Command::Backup(command) => backup::run_backup_command(global, command),
         Command::Import { file, volume, is_restore } => {

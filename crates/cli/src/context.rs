@@ -88,15 +88,15 @@ impl GlobalArguments {
 pub struct ReplicaArguments {
     pub volume: String,
     /// The device's directory for this volume, with its pages and its outbox
-    #[arg(long, value_name = "DIR")]
-    replica: PathBuf,
+    #[arg(long, value_name = "DIR", required = true)]
+    replica: Option<PathBuf>,
     /// The size of the replica's page cache, besides pinned queries
     #[arg(long, value_name = "BYTES", default_value_t = ReplicaOptions::default().cache_bytes)]
     cache_bytes: u64,
     /// The schema version that the SQL was written for, which `volume require-user-version` checks
     /// [default: the database's own]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
-    user_version: Option<i32>,
+    pub user_version: Option<i32>,
 }
 
 impl ReplicaArguments {
@@ -104,7 +104,9 @@ impl ReplicaArguments {
         // A command waits for the pages before it exits, and its statistics should include them.
         let client = global.connect_client()?.with_early_rows(lazypage_client::EarlyRows::Never);
         let options = ReplicaOptions { cache_bytes: self.cache_bytes, ..ReplicaOptions::default() };
-        let store = Arc::new(FileStore::open(&self.replica)?);
+        let directory = self.replica.as_ref();
+        let directory = directory.ok_or_else(|| UsageError("--replica DIR is required".into()))?;
+        let store = Arc::new(FileStore::open(directory)?);
         let mut settings = ConnectionSettings::default();
         settings.set_user_version(self.user_version);
         Ok(client.open_replica_in(&self.volume, store, options)?.with_settings(settings))

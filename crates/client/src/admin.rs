@@ -10,9 +10,12 @@ mod import;
 #[doc(hidden)]
 pub mod math_indexes;
 mod pages;
+#[cfg(feature = "sql")]
+mod remote;
 mod restore_marker;
 mod resume_file;
 mod sqlite_file;
+mod support;
 mod transfer;
 mod volumes;
 

@@ -51,6 +51,9 @@ pub struct ConnectionOptions {
     /// With `begins_implicitly`: a SAVEPOINT before the first write begins a transaction that its
     /// RELEASE commits, as in Python's `sqlite3`.
     pub begins_with_savepoint: bool,
+    /// Makes the volume's other writers wait for each transaction that writes, as for a migration.
+    /// An administrator's `strict` transaction that begins with a schema change always does that.
+    pub reserves_each_write: bool,
 }
 
 /// The result of one statement of a [`Connection`].
@@ -408,6 +411,7 @@ impl Connection {
 
     fn build_write_options(&self, reads: &ReadSet) -> Result<WriteOptions> {
         let mut options = self.options.write_options.clone();
+        options.reserve |= self.options.reserves_each_write;
         reads.merge_into(&mut options.based_on)?;
         Ok(options)
     }

@@ -8,6 +8,7 @@
 
 mod calls;
 mod exclusive;
+mod renewal;
 mod reservation;
 mod retry;
 mod signal;
@@ -35,7 +36,9 @@ pub(crate) use lazypage_replica::Ticket;
 use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-pub(crate) use self::{retry::Retry, watcher::Watcher, writer::WriterGuard};
+pub(crate) use self::{
+    renewal::RenewedReservation, retry::Retry, watcher::Watcher, writer::WriterGuard,
+};
 use self::{signal::Signal, writer::WriterLock};
 use crate::{Client, ReplicaOptions, view::View};
 

@@ -13,11 +13,14 @@ use std::{
 
 use lazypage_core::{Error, Result, bail, error};
 use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES};
+use same_file::Handle;
 use system::{open_or_create, sync_directory};
 
 /// An empty file, which states that the files named in [`FILE_NAMES`] belong to a replica.
 const MARKER_NAME: &str = "lazypage-replica";
 const LOCK_NAME: &str = "lock";
+/// An empty file, which states that the files named in [`FILE_NAMES`] are being deleted.
+const DELETION_MARKER_NAME: &str = "lazypage-deletion";
 /// The files of a replica of release 0.1.0, which has no marker file.
 const VERSION_1_NAMES: [&str; 7] =
     [LOCK_NAME, "state.0", "state.1", "index.0", "index.1", "pages", "spill"];
@@ -53,8 +56,32 @@ impl FileStore {
         if !system::try_lock_file(&lock_file).map_err(add_path)? {
             bail!(ReplicaLocked, "replica {} is already open", directory.display());
         }
-        Ok(Self { directory, lock_file, directory_id, process_id: std::process::id() })
+        // A deletion unlinks the lock file, and its lock then excludes nobody.
+        if !is_file_at(&lock_file, &directory.join(LOCK_NAME)).map_err(add_path)? {
+            bail!(ReplicaLocked, "replica {} is being deleted", directory.display());
+        }
+        let store = Self { directory, lock_file, directory_id, process_id: std::process::id() };
+        if store.directory.join(DELETION_MARKER_NAME).exists() {
+            store.finish_deletion().map_err(add_path)?;
+        }
+        Ok(store)
     }
+
+    fn finish_deletion(&self) -> io::Result<()> {
+        for name in FILE_NAMES {
+            match fs::remove_file(self.directory.join(name)) {
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        sync_directory(&self.directory)?;
+        fs::remove_file(self.directory.join(DELETION_MARKER_NAME))?;
+        sync_directory(&self.directory)
+    }
+}
+
+fn is_file_at(file: &File, path: &Path) -> io::Result<bool> {
+    Ok(Handle::from_file(file.try_clone()?)? == Handle::from_path(path)?)
 }
 
 /// Creates the marker file in `directory`, unless a file of the replica would replace another one.
@@ -124,6 +151,21 @@ impl DeviceStore for FileStore {
 
     fn get_instance_id(&self) -> u64 {
         self.directory_id
+    }
+
+    fn delete_files(&self) -> Result<()> {
+        let delete = || {
+            open_or_create(&self.directory.join(DELETION_MARKER_NAME))?;
+            sync_directory(&self.directory)?;
+            self.finish_deletion()?;
+            [MARKER_NAME, LOCK_NAME]
+                .iter()
+                .try_for_each(|name| fs::remove_file(self.directory.join(name)))
+        };
+        delete().map_err(|cause| describe_failure(&self.directory, cause))?;
+        // The directory stays if it has files of the application.
+        let _ = fs::remove_dir(&self.directory);
+        Ok(())
     }
 }
 

@@ -32,6 +32,7 @@ mod conflicts;
 #[cfg(feature = "sql")]
 mod connection;
 mod data_version;
+mod deletion;
 mod download;
 mod engine;
 #[cfg(feature = "native")]
@@ -60,6 +61,7 @@ pub use connection::{
     Connection, ConnectionCall, ConnectionOptions, Parameters, StatementResult,
     TransactionBoundaries, list_parameter_names, run_shared_transaction,
 };
+pub use deletion::DeleteOptions;
 #[cfg(feature = "native")]
 pub use file_store::FileStore;
 pub use lazypage_conflict::{

@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc};
 use lazypage_core::{
     Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
     script::Script,
+    transport::TrafficCounters,
     wire::{Frame, Operation, QueryRows, SnapshotInfo},
 };
 use lazypage_replica::{Device, DeviceStore, OutboxEntry, SyncId, SyncOutcome};
@@ -117,13 +118,15 @@ impl fmt::Debug for Replica {
 
 impl Engine {
     pub(crate) fn get_statistics(&self) -> Statistics {
-        let counters = self.client.transport.get_counters();
-        Statistics {
-            pages_fetched: self.lock().fetched_page_count,
-            bytes_down: counters.bytes_down,
-            bytes_up: counters.bytes_up,
-            round_trips: counters.round_trips,
-        }
+        Statistics { pages_fetched: self.lock().fetched_page_count, ..self.client.get_statistics() }
+    }
+}
+
+impl Client {
+    /// Returns the network use so far, without `pages_fetched`.
+    pub(crate) fn get_statistics(&self) -> Statistics {
+        let TrafficCounters { bytes_down, bytes_up, round_trips } = self.transport.get_counters();
+        Statistics { pages_fetched: 0, bytes_down, bytes_up, round_trips }
     }
 }
 

@@ -81,6 +81,25 @@ pub struct WriteResult {
 }
 
 impl WriteResult {
+    pub(crate) fn create_read(
+        lsn: Lsn,
+        rows: Rows,
+        read_token: Option<ReadToken>,
+        statistics: Statistics,
+    ) -> Self {
+        let (status, transaction_id) = (WriteStatus::Read, None);
+        Self {
+            status,
+            lsn,
+            rows,
+            transaction_id,
+            read_token,
+            is_forced: false,
+            attempt_count: 1,
+            statistics,
+        }
+    }
+
     pub(crate) fn create_queued(
         id: TransactionId,
         lsn: Option<Lsn>,

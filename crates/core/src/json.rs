@@ -5,7 +5,7 @@
 
 mod script;
 
-pub use script::{convert_script, parse_script};
+pub use script::{convert_script, parse_script, parse_script_with_options};
 use serde_json::{Value as Json, json};
 
 use crate::{

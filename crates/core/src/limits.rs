@@ -22,6 +22,8 @@ pub const MAX_PAGE_COUNT: u32 = u32::MAX - 1;
 pub const MAX_SCRIPT_BYTES: usize = 16 * MIB;
 /// The encoded rows kept in an outcome record.
 pub const MAX_OUTCOME_ROWS_BYTES: usize = MIB;
+/// The rows of a query that runs on a server.
+pub const MAX_QUERY_RESULT_BYTES: usize = 16 * MIB;
 /// Writes in one exchange.
 pub const MAX_WRITES_PER_EXCHANGE: usize = 256;
 /// Writes that one write may require.

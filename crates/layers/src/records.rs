@@ -38,15 +38,27 @@ impl LayerStore {
         until_lsn: Lsn,
         limit: usize,
     ) -> Result<Vec<CommitInfo>> {
+        let select = |record: &OutcomeRecord| {
+            matches!(record.outcome, Outcome::Committed { .. }).then(|| CommitInfo::from(record))
+        };
+        self.scan_outcomes(manifest, until_lsn, select, limit).await
+    }
+
+    /// Applies `select` to the outcome records at or before `until_lsn`, newest first, until it has
+    /// returned `limit` values.
+    pub async fn scan_outcomes<T>(
+        &self,
+        manifest: &Manifest,
+        until_lsn: Lsn,
+        select: impl Fn(&OutcomeRecord) -> Option<T>,
+        limit: usize,
+    ) -> Result<Vec<T>> {
         let layers = iter_record_layers(manifest).filter(|layer| layer.first_lsn <= until_lsn);
         let has_lsn = |entry: &RecordBlockEntry| entry.first_lsn <= until_lsn;
-        let select =
-            |record: &Record| match record {
-                Record::Outcome(
-                    record @ OutcomeRecord { outcome: Outcome::Committed { .. }, .. },
-                ) if record.lsn <= until_lsn => Some(CommitInfo::from(record)),
-                _ => None,
-            };
+        let select = |record: &Record| match record {
+            Record::Outcome(record) if record.lsn <= until_lsn => select(record),
+            _ => None,
+        };
         self.scan_records(layers.collect(), has_lsn, select, limit).await
     }
 

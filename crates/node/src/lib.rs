@@ -26,6 +26,7 @@ mod sandbox;
 mod sequencer;
 mod server;
 mod serving;
+mod sql_api;
 mod telemetry;
 mod test_hooks;
 mod topology;

@@ -124,6 +124,8 @@ pub fn get_operation_name(request: &Request) -> &'static str {
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => "stage",
         Operation::FindOutcome(..) => "find_outcome",
+        Operation::Query(_) => "query",
+        Operation::Execute(_) => "execute",
         Operation::Subscribe | Operation::WaitForChange(_) => "subscribe",
         Operation::Admin(_) => "admin",
     }
@@ -146,10 +148,13 @@ fn get_required_access(operation: &Operation) -> Access {
         Operation::Stage(_)
         | Operation::StageSpliced { .. }
         | Operation::ListStagedChunks { .. } => Access::Write,
-        Operation::StageValue(_) | Operation::ListStagedValues(_) => Access::Submit,
+        Operation::StageValue(_) | Operation::ListStagedValues(_) | Operation::Execute(_) => {
+            Access::Submit
+        }
         Operation::Fetch { .. }
         | Operation::Changes { .. }
         | Operation::FindOutcome(..)
+        | Operation::Query(_)
         | Operation::Subscribe
         | Operation::WaitForChange(_)
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
@@ -163,6 +168,7 @@ fn check_operation(operation: &Operation) -> Result<()> {
         Operation::Exchange(exchange) => check_exchange(exchange),
         Operation::Fetch { prefetch, .. } => check_prefetch(prefetch),
         Operation::WaitForChange(filter) => filter.check_size(),
+        Operation::Query(script) => check_script_size(script),
         Operation::ListStagedValues(digests) => {
             check_limit("the number of listed values", digests.len(), MAX_LISTED_VALUE_COUNT)
         }

@@ -19,7 +19,9 @@ use lazypage_placement::LostNodes;
 use lazypage_shard::Shard;
 use lazypage_transport::{
     peer::Responder,
-    server::{DeviceRequest, FrameSink, HandshakeAttempt, RequestContext, RequestHandler},
+    server::{
+        DeviceRequest, FrameSink, HandshakeAttempt, RequestContext, RequestHandler, SqlRequest,
+    },
     token::Claims,
 };
 use serde::{Deserialize, Serialize};
@@ -85,6 +87,14 @@ impl RequestHandler for Node {
 
     fn verify_token(&self, token: &str) -> Result<Arc<Claims>> {
         authenticate_token(self, token).inspect_err(count_error)
+    }
+
+    async fn handle_sql_request(
+        &self,
+        request: SqlRequest,
+        context: RequestContext,
+    ) -> Result<Bytes> {
+        crate::sql_api::serve_sql_request(self, request, context).await
     }
 
     async fn handle_request(

@@ -167,6 +167,12 @@ impl ReplicaState {
         unneeded.map(|&(id, _)| id ^ self.instance_id).take(limits::MAX_RELEASED_LEASES).collect()
     }
 
+    /// Returns every lease that the replica may hold.
+    pub fn list_all_leases(&self) -> Vec<LeaseId> {
+        let other_ids = self.ledger.other_leases.iter().map(|&(id, _)| id);
+        other_ids.chain(self.ledger.lease_id).map(|id| id ^ self.instance_id).collect()
+    }
+
     /// Notes that the server has released `lease_ids`.
     pub fn confirm_release(&mut self, mut lease_ids: Vec<LeaseId>) {
         if !lease_ids.is_empty() {

@@ -26,6 +26,11 @@ pub trait DeviceStore: Send + Sync {
     fn get_instance_id(&self) -> u64 {
         0
     }
+
+    /// Deletes all files, of which none is open. After a crash, all of them exist or none does.
+    fn delete_files(&self) -> Result<()> {
+        Err(lazypage_core::error!(Unsupported, "this store cannot delete its files"))
+    }
 }
 
 /// One file. Until [`Self::sync`] returns, a power loss may drop or tear any write.

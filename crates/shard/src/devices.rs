@@ -1,8 +1,12 @@
-//! Keeps a device from reading the snapshots that precede its first sync.
+//! The devices of a volume: which snapshots each may read, and when it has last synced.
 
-use lazypage_core::{Lsn, Result, VolumeId, bail};
+use std::collections::BTreeMap;
 
-use crate::{Shard, SnapshotView, command::VolumeOperation, state::ShardState};
+use lazypage_core::{Lsn, Result, VolumeId, bail, wire::DeviceInfo};
+
+use crate::{
+    Shard, SnapshotView, command::VolumeOperation, shard::convert_to_millis, state::ShardState,
+};
 
 /// A read without a lease registers its device for one to two such periods.
 const REGISTRATION_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
@@ -44,5 +48,40 @@ impl Shard {
             self.propose_to_volume(volume_id, operation).await?;
         }
         self.open_head(volume_id)
+    }
+
+    /// On the leader, lists the holders of leases whose last sync is at least `min_age_ms` ago.
+    pub fn list_devices(&self, min_age_ms: u64) -> Result<Vec<DeviceInfo>> {
+        let clock_ms = self.read_clock(self.get_serving_term()?);
+        let wall_ms = (self.config.wall_clock.0)();
+        let lease_ms = convert_to_millis(self.config.lease_duration);
+        let state = self.lock_state();
+        let mut devices = Vec::new();
+        for volume in state.iter_volumes().filter(|volume| volume.is_named()) {
+            let mut newest_leases = BTreeMap::<&str, (Lsn, u64)>::new();
+            for (&(_, lsn), lease) in volume.retention.get_leases() {
+                let newest = newest_leases.entry(&lease.device).or_default();
+                *newest = (lsn, lease.deadline_ms).max(*newest);
+            }
+            for (device, (lsn, deadline_ms)) in newest_leases {
+                let estimate_sync_ms = || {
+                    let age_ms = clock_ms.saturating_add(lease_ms).saturating_sub(deadline_ms);
+                    wall_ms.saturating_sub(age_ms)
+                };
+                let recorded_ms = volume.devices.get_record(device).map(|it| it.last_sync_ms);
+                let last_sync_ms =
+                    recorded_ms.filter(|ms| *ms > 0).unwrap_or_else(estimate_sync_ms);
+                if wall_ms.saturating_sub(last_sync_ms) >= min_age_ms {
+                    devices.push(DeviceInfo {
+                        device: device.to_owned(),
+                        volume: volume.name.to_string(),
+                        last_sync_ms,
+                        lsn,
+                        head_lsn: volume.head.snapshot.id.lsn,
+                    });
+                }
+            }
+        }
+        Ok(devices)
     }
 }

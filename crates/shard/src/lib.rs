@@ -39,6 +39,7 @@ mod ownership;
 mod pages;
 mod rebuild;
 mod records;
+mod refusals;
 mod revocations;
 mod shard;
 mod shared_input;

@@ -36,6 +36,10 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
             let key = (chunk.transaction_id, chunk.base_lsn, chunk.index);
             request.chunk = Some(Chunk { key, pages: pages.collect() });
         }
+        Operation::Query(_) => request.target = Target::Head,
+        Operation::Execute(write) => {
+            request.writes.extend(write.clone().into_exchange(0).writes.iter().map(translate_write))
+        }
         Operation::FindOutcome(reference, ..) => request.lookup_id = Some(reference.id),
         Operation::Admin(VolumeAdminOperation::Info) => request.target = Target::Head,
         Operation::Admin(VolumeAdminOperation::Delete { .. } | VolumeAdminOperation::Purge) => {

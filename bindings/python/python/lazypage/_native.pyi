@@ -62,6 +62,22 @@ class Client:
 
         `user_version` is the schema version that the application was written for.
         """
+    def query_remote(self, volume: str, sql: _Sql, parameters: _Parameters = None) -> QueryResult:
+        """Reads the latest snapshot on the servers, without a replica or a lease."""
+    def execute_remote(
+        self,
+        volume: str,
+        sql: _Sql,
+        parameters: _Parameters = None,
+        *,
+        mode: Literal["script"] | None = None,
+        based_on: str | Sequence[str] | None = None,
+        transaction_id: str | None = None,
+    ) -> WriteResult:
+        """Runs one transaction on the servers. It is applied once for each `transaction_id`.
+
+        With `mode="script"`, an UPDATE or DELETE of no row is a conflict.
+        """
     def set_token(self, token: str) -> None: ...
     def create_volume(self, volume: str, *, page_size: int = 4096) -> None: ...
     def delete_volume(self, volume: str) -> None: ...
@@ -205,6 +221,11 @@ class Replica:
     def is_closed(self) -> bool: ...
     def close(self) -> None:
         """Closes the replica and its connections."""
+    def delete(self, *, discard_writes: bool = False) -> None:
+        """Closes the replica, releases its leases and deletes its files.
+
+        While the outbox has a write, it raises and stays open, unless `discard_writes` is set.
+        """
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
 
@@ -359,6 +380,7 @@ class Connection:
     def set_mode(self, mode: _Mode | None) -> None: ...
     def set_begins_implicitly(self, begins_implicitly: bool) -> None: ...
     def set_begins_with_savepoint(self, is_enabled: bool) -> None: ...
+    def set_reserves_each_write(self, is_enabled: bool) -> None: ...
     def keep_repeated_reads(self) -> None: ...
     def sync_without_report(self) -> None: ...
     def set_function(

@@ -62,6 +62,7 @@ def connect(
     user_version: int | None = None,
     cache_bytes: int | None = None,
     auto_sync: bool = False,
+    reserve: bool = False,
     isolation_level: str | None = "",
     detect_types: int = 0,
     check_same_thread: bool = False,
@@ -89,6 +90,7 @@ def connect(
             mode=mode,
             user_version=user_version,
             auto_sync=auto_sync,
+            reserve=reserve,
             isolation_level=isolation_level,
             detect_types=detect_types,
         )
@@ -105,8 +107,9 @@ class Connection:
     """Transactions on `replica`. Several connections may share a replica.
 
     `user_version` is the schema version that the application was written for. `auto_sync` syncs
-    before each transaction. With `isolation_level=None`, each statement outside BEGIN and COMMIT
-    is its own transaction.
+    before each transaction. `reserve` makes the volume's other writers wait for each transaction
+    that writes, as a migration needs. With `isolation_level=None`, each statement outside BEGIN and
+    COMMIT is its own transaction.
     """
 
     def __init__(
@@ -116,6 +119,7 @@ class Connection:
         mode: Mode | None = None,
         user_version: int | None = None,
         auto_sync: bool = False,
+        reserve: bool = False,
         isolation_level: str | None = "",
         detect_types: int = 0,
     ) -> None:
@@ -127,6 +131,7 @@ class Connection:
         """The rowids that the last `commit` of a write gave to rows of sequential tables, by the
         table's name in lowercase and the row's placeholder."""
         self._native = _native.Connection(replica, auto_sync, user_version)
+        self._native.set_reserves_each_write(reserve)
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
         self._is_closed = False

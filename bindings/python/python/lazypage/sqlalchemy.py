@@ -15,6 +15,7 @@ _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "mode": str,
     "offline": util.asbool,
     "auto_sync": util.asbool,
+    "reserve": util.asbool,
     "timeout": float,
     "user_version": int,
     "cache_bytes": int,

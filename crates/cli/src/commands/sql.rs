@@ -1,4 +1,4 @@
-//! `sql`: one transaction on a replica.
+//! `sql`: one transaction, on a replica or on the servers.
 
 use std::{
     fs::File,
@@ -40,6 +40,7 @@ enum Input {
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("input").args(["sql", "script"]))]
+#[command(mut_arg("replica", |argument| argument.required(false).required_unless_present("remote")))]
 pub struct SqlArguments {
     #[command(flatten)]
     pub replica: ReplicaArguments,
@@ -53,6 +54,10 @@ pub struct SqlArguments {
     /// with --offline or a submit token]
     #[arg(long, value_name = "strict|checked|script", value_parser = parse_write_mode)]
     pub mode: Option<WriteMode>,
+    /// Run on the servers, with no replica and no lease. With --mode script, an UPDATE or DELETE of
+    /// no row is a conflict
+    #[arg(long, conflicts_with_all = ["replica", "cache_bytes", "no_sync", "offline", "retry", "reserve", "background"])]
+    remote: bool,
     /// Stay on the replica's snapshot, and fetch pages as needed
     #[arg(long)]
     pub no_sync: bool,
@@ -148,12 +153,13 @@ impl SqlArguments {
                 let text = read_text(File::open(path), &path.to_string_lossy())?;
                 return Ok(Input::Script(Box::new(json::parse_script(&text)?)));
             }
-            (None, None) if !is_json => return Ok(Input::Shell),
+            (None, None) if !is_json && !self.remote => return Ok(Input::Shell),
             (None, None | Some("-")) => {
                 let mut start = Vec::new();
                 let mut limited_input = io::stdin().take(MAX_BUFFERED_SQL_BYTES as u64);
                 limited_input.read_to_end(&mut start).context("cannot read standard input")?;
                 let needs_script = self.mode.is_some_and(|mode| mode != WriteMode::Strict)
+                    || self.remote
                     || self.offline
                     || self.retry
                     || self.reserve
@@ -175,6 +181,9 @@ impl SqlArguments {
 
 pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Result<Report> {
     let input = arguments.read_input(global.json)?;
+    if let (true, Input::Script(script)) = (arguments.remote, &input) {
+        return run_remote_script(global, arguments, script);
+    }
     let replica = arguments.replica.open_replica(global)?;
     replica.set_offline(arguments.offline);
     let result = match input {
@@ -205,6 +214,21 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
     json["queued_write_count"] = status.queued_write_count.into();
     json["refused_write_count"] = status.refused_write_count.into();
     Ok(Report::new(json, ""))
+}
+
+fn run_remote_script(
+    global: &GlobalArguments,
+    arguments: &SqlArguments,
+    script: &Script,
+) -> Result<Report> {
+    let ReplicaArguments { volume, user_version, .. } = &arguments.replica;
+    let script = Script { user_version: script.user_version.or(*user_version), ..script.clone() };
+    let options = arguments.build_write_options();
+    let result = global.connect_client()?.execute_remote(volume, &script, &options)?;
+    Ok(match global.json {
+        true => Report::new(convert_write_result(&result), ""),
+        false => Report::new(json!({}), format_result(&result)),
+    })
 }
 
 pub fn format_result(result: &WriteResult) -> String {

@@ -68,6 +68,12 @@ pub enum VolumeCommand {
         /// The number of commits to list
         #[arg(long, default_value_t = 1000)]
         limit: u32,
+        /// List the refused writes and their causes instead
+        #[arg(long)]
+        refused: bool,
+        /// List only the refusals of this device
+        #[arg(long, value_name = "ID", requires = "refused")]
+        device: Option<String>,
     },
     /// Make a new commit with the content of an earlier snapshot
     Restore {
@@ -126,6 +132,12 @@ pub enum LeaseCommand {
 
 #[derive(Subcommand)]
 pub enum DeviceCommand {
+    /// List the last sync of each device with each volume, the oldest first
+    List {
+        /// List only the devices that have not synced for this long
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        behind: Option<std::time::Duration>,
+    },
     /// Refuse all tokens of a device from now on, and free its leases
     Revoke { device: String },
     /// Accept the tokens of a revoked device again
@@ -187,7 +199,10 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
         VolumeCommand::Undelete { volume, id } => {
             report_volume(&admin.undelete_volume(&volume, id)?)
         }
-        VolumeCommand::Log { volume, until, limit } => {
+        VolumeCommand::Log { volume, until, limit, refused: true, device } => {
+            super::support::list_refusals(admin, &volume, device.as_deref(), until, limit)?
+        }
+        VolumeCommand::Log { volume, until, limit, .. } => {
             let commits = admin.list_commits(&volume, until, limit)?.into_iter().map(|commit| {
                 json!({
                     "lsn": commit.lsn,
@@ -261,6 +276,9 @@ pub fn run_lease_command(admin: &Admin, command: LeaseCommand) -> Result<Report>
 
 pub fn run_device_command(admin: &Admin, command: DeviceCommand) -> Result<Report> {
     let (device, verb) = match &command {
+        DeviceCommand::List { behind } => {
+            return super::support::list_devices(admin, behind.unwrap_or_default());
+        }
         DeviceCommand::ListRevoked => {
             let devices = admin.list_revoked_devices()?;
             let devices = devices.iter().map(|device| json!({ "device": device })).collect();

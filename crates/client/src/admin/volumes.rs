@@ -303,7 +303,7 @@ impl Admin {
         self.send_operation(&volume, Operation::Admin(operation), true)
     }
 
-    fn manage_cluster(&self, operation: ClusterOperation) -> Result<Vec<Frame>> {
+    pub(super) fn manage_cluster(&self, operation: ClusterOperation) -> Result<Vec<Frame>> {
         self.send_request(Request::Cluster(operation), true)
     }
 }

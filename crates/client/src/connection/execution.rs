@@ -1,14 +1,17 @@
 //! Runs a connection's pragmas, reads and writes in the current phase of its transaction.
 
 use lazypage_core::{
-    ErrorKind, Result, bail,
-    script::{Rows, Script, Statement},
+    Access, ErrorKind, Result, bail,
+    script::{
+        Rows, Script, Statement,
+        tokens::{Token, tokenize},
+    },
 };
 
 use super::counters::add_rowid_guard;
 use super::syntax::{StatementKind, has_returning_clause};
 use super::{Connection, Opening, Phase, StatementResult};
-use crate::{ReadOptions, sql::DEFER_FOREIGN_KEYS};
+use crate::{ReadOptions, WriteMode, sql::DEFER_FOREIGN_KEYS};
 
 const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
 const FOREIGN_KEYS_QUERY: &str = "PRAGMA foreign_keys";
@@ -195,11 +198,13 @@ impl Connection {
         if self.has_written() {
             return Ok(());
         }
+        let is_migration = first_write.is_some_and(|statement| self.is_migration(statement));
         let first_write =
             first_write.filter(|_| self.options.syncs_before_transaction && !self.is_buffered());
         self.sync_once(first_write.map(|statement| build_script([statement.clone()])).as_ref())?;
         self.restart_reading()?;
-        let options = self.build_write_options(&self.transaction.reads)?;
+        let mut options = self.build_write_options(&self.transaction.reads)?;
+        options.reserve |= is_migration;
         let data_version = self.replica.get_data_version();
         let phase = if self.is_buffered() {
             Phase::Buffering(Box::default())
@@ -218,6 +223,18 @@ impl Connection {
         let pragma = self.transaction.deferral_pragma.clone();
         let statements: Vec<_> = savepoints.map(Statement::new).chain(pragma).collect();
         statements.into_iter().try_for_each(|statement| self.forward_statement(statement).map(drop))
+    }
+
+    /// Returns whether a transaction that begins with `statement` needs a reservation. Without one, a
+    /// long `strict` transaction never commits on a busy volume.
+    fn is_migration(&self, statement: &Statement) -> bool {
+        let is_schema_verb =
+            |verb: Token| ["CREATE", "ALTER", "DROP"].iter().any(|name| verb.is_keyword(name));
+        let client = &self.replica.engine.client;
+        tokenize(&statement.sql).next().is_some_and(is_schema_verb)
+            && self.options.write_options.mode.is_none_or(|mode| mode == WriteMode::Strict)
+            && client.get_access() == Some(Access::Admin)
+            && !client.platform.is_cooperative()
     }
 
     /// Passes `statement` to the write transaction, if there is one.

@@ -2,10 +2,7 @@
 //!
 //! No guarantee depends on them, so a renewal or release that fails is ignored.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 
 use lazypage_core::{
     Result,
@@ -18,13 +15,10 @@ use super::{Engine, Retry};
 
 /// Enough to download a grant's pages and upload a commit on a bad link.
 const RETRY_DURATION_MS: u32 = 2_000;
-/// How long other writers wait after the holder of a renewed reservation disappears.
-const RENEWED_DURATION_MS: u32 = 10_000;
-const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Engine {
-    fn get_ticket_number(&self) -> u64 {
+    pub(super) fn get_ticket_number(&self) -> u64 {
         *self.lock().ticket_number.get_or_insert_with(|| self.client.generate_random_number())
     }
 
@@ -94,42 +88,12 @@ impl Engine {
         }
     }
 
-    fn request_reservation(&self, number: u64, duration_ms: u32, timeout: Duration) {
+    pub(super) fn request_reservation(&self, number: u64, duration_ms: u32, timeout: Duration) {
         let reserve = Some(Reserve { duration_ms, only_if_refused: false });
         let exchange = Exchange { ticket: Some(number), reserve, ..Exchange::default() };
         if let Ok(mut stream) = self.start_call(Operation::Exchange(exchange), false) {
             let retry = Retry::with_timeout(self, timeout);
             while let Ok(Some(_)) = self.receive_frame(&mut stream, &retry) {}
         }
-    }
-
-    /// Syncs under a reservation, and renews it while `write` runs with its ticket.
-    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
-    pub fn run_reserved<T>(&self, write: impl FnOnce(Ticket) -> Result<T>) -> Result<T> {
-        let number = self.get_ticket_number();
-        let reserve = Some(Reserve { duration_ms: RENEWED_DURATION_MS, only_if_refused: false });
-        self.sync(&[], Some(&Ticket { number, reserve }), &mut Retry::new(self))?;
-        let interval = (self.lock().get_granted_duration() / 3).max(MIN_RENEWAL_INTERVAL);
-        let is_finished = AtomicBool::new(false);
-        let renew = || {
-            let check = || is_finished.load(Ordering::Relaxed).then_some(());
-            while self.wait_until(self.get_time() + interval, |_, _| check()).is_none() {
-                self.request_reservation(number, RENEWED_DURATION_MS, interval);
-            }
-        };
-        let write = || write(Ticket { number, reserve: None });
-        let result = if self.client.platform.is_cooperative() {
-            write()
-        } else {
-            std::thread::scope(|scope| {
-                scope.spawn(renew);
-                let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(write));
-                self.update(|_| is_finished.store(true, Ordering::Relaxed));
-                result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))
-            })
-        };
-        // A renewal may have arrived after the write had ended the reservation.
-        self.retire_ticket(true);
-        result
     }
 }

@@ -407,16 +407,7 @@ impl Replica {
         read_token: Option<crate::ReadToken>,
         attempt: &Attempt,
     ) -> PendingWrite {
-        let result = WriteResult {
-            status: WriteStatus::Read,
-            lsn,
-            rows,
-            transaction_id: None,
-            read_token,
-            is_forced: false,
-            attempt_count: 1,
-            statistics: attempt.start_statistics,
-        };
+        let result = WriteResult::create_read(lsn, rows, read_token, attempt.start_statistics);
         PendingWrite::create_finished(&self.engine, result)
     }
 

@@ -92,7 +92,7 @@ impl Engine {
         let options = RunOptions { discard_rows: true, ..RunOptions::default() };
         let mut failed_pins = Vec::new();
         let result = pins.into_iter().try_for_each(|(name, mut script)| {
-            self.pin_time_and_seed(&mut script);
+            self.client.pin_time_and_seed(&mut script);
             let script = Arc::new(script);
             session.get_reader().set_query(script.clone());
             match session.get_connection().trace_pinned_script(&script, &options) {

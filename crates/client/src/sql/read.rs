@@ -15,7 +15,7 @@ use super::{
     session::{Session, normalize_script},
 };
 use crate::{
-    Replica, Statistics, SyncReport, ViewInfo, connection::check_transaction_control,
+    Replica, Statistics, SyncReport, ViewInfo, WriteResult, connection::check_transaction_control,
     engine::Retry, view::View,
 };
 
@@ -39,6 +39,12 @@ pub struct QueryResult {
     pub view: ViewInfo,
     /// The network use.
     pub statistics: Statistics,
+}
+
+impl From<QueryResult> for WriteResult {
+    fn from(QueryResult { rows, read_token, view, statistics, .. }: QueryResult) -> Self {
+        Self::create_read(view.snapshot.id.lsn, rows, Some(read_token), statistics)
+    }
 }
 
 pub(super) fn create_read_options() -> RunOptions {

@@ -619,7 +619,7 @@ impl Engine {
         script: &Script,
     ) -> Result<Script> {
         let mut script = Script { rowids: RowidSource::Native, ..script.clone() };
-        self.pin_time_and_seed(&mut script);
+        self.client.pin_time_and_seed(&mut script);
         lazypage_executor::capture_time_zone(&mut script);
         let (script, mut session) = (Arc::new(script), Session::open(self, view, true)?);
         let options = RunOptions { is_bounded: true, ..RunMode::RecordChecked.into() };
@@ -634,7 +634,7 @@ impl Engine {
         mut script: Script,
         limits: RunOptions,
     ) -> Result<ReadToken> {
-        self.pin_time_and_seed(&mut script);
+        self.client.pin_time_and_seed(&mut script);
         let options = RunOptions { deny_writes: true, create_read_token: true, ..limits };
         let mut session = Session::open(self, view, false)?;
         let mut token =

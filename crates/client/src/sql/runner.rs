@@ -115,6 +115,9 @@ impl Replica {
 impl TransactionRunner {
     /// Creates the runner of one transaction in `strict` or `checked` mode.
     pub fn new(replica: &Replica, options: &WriteOptions) -> Result<Self> {
+        if options.reserve {
+            bail!(InvalidArgument, "a transaction that runs again takes its own reservations");
+        }
         if options.transaction_id.is_some() {
             bail!(
                 InvalidArgument,

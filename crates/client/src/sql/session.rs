@@ -283,14 +283,14 @@ pub(super) fn normalize_script(script: &Script) -> Script {
     normalized
 }
 
-impl Engine {
+impl crate::Client {
     /// Gives `script` the current time and a random seed, unless it has its own.
-    pub(super) fn pin_time_and_seed(&self, script: &mut Script) {
+    pub(crate) fn pin_time_and_seed(&self, script: &mut Script) {
         if script.time_ms == 0 {
-            script.time_ms = self.client.platform.get_unix_time_ms();
+            script.time_ms = self.platform.get_unix_time_ms();
         }
         if script.seed == 0 {
-            script.seed = self.client.generate_random_number();
+            script.seed = self.generate_random_number();
         }
     }
 }
@@ -300,7 +300,7 @@ impl Replica {
     pub(super) fn pin_script_environment(&self, script: &Script) -> Script {
         let mut script = script.clone();
         self.settings.apply_to_script(&mut script);
-        self.engine.pin_time_and_seed(&mut script);
+        self.engine.client.pin_time_and_seed(&mut script);
         script
     }
 

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     PendingWrite, Replica, TransactionBoundaries, ViewInfo, WriteOptions, WriteResult,
-    engine::WriterGuard,
+    engine::{RenewedReservation, Ticket, WriterGuard},
     reader::{MAX_QUERY_PARAMETER_BYTES, PageReader, shorten_statement},
 };
 
@@ -46,8 +46,8 @@ fn chain_digest(earlier_digest: Option<Digest>, script: &Script) -> Digest {
 }
 
 pub(super) fn check_interactive_options(options: &WriteOptions) -> Result<()> {
-    if options.mode == Some(WriteMode::Script) || options.retry || options.reserve {
-        bail!(InvalidArgument, "`script` mode, `retry` and `reserve` need `execute_script`");
+    if options.mode == Some(WriteMode::Script) || options.retry {
+        bail!(InvalidArgument, "`script` mode and `retry` need `execute_script`");
     }
     Ok(())
 }
@@ -120,6 +120,7 @@ pub struct WriteTransaction {
     earlier_digest: Option<Digest>,
     /// Set if it is an attempt of a [`TransactionRunner`](super::TransactionRunner).
     pub(super) record: Option<Arc<Mutex<AttemptRecord>>>,
+    reservation: Option<RenewedReservation>,
     pub(super) writer: WriterGuard,
 }
 
@@ -136,6 +137,9 @@ impl Replica {
     }
 
     /// Begins a write transaction in `strict` or `checked` mode.
+    ///
+    /// With `reserve`, it first syncs, and the volume's other writers wait until it ends or has run
+    /// no statement for 3 s.
     pub fn begin_write(&self, options: &WriteOptions) -> Result<WriteTransaction> {
         self.begin_write_after_reads(options, None)
     }
@@ -161,6 +165,9 @@ impl Replica {
         if attempt.mode != WriteMode::Strict {
             self.check_portable_reads(options.based_on.as_ref(), attempt.is_online)?;
         }
+        let needs_reservation = options.reserve && attempt.is_online;
+        let reservation =
+            needs_reservation.then(|| self.engine.start_renewed_reservation()).transpose()?;
         self.prepare_snapshot(None, &attempt)?;
         self.engine.lock().state.track_failures(true);
         let session = self.open_write_session(
@@ -172,8 +179,11 @@ impl Replica {
         let mut run_options = attempt.get_run_options(self, &script);
         run_options.skip_read_token_check = attempt.mode == WriteMode::Strict
             && read_version.is_some_and(|it| it == self.get_data_version());
+        let open = OpenTransaction::begin(session, script, run_options)?;
+        reservation.iter().for_each(|reservation| reservation.set_idle(true));
         Ok(WriteTransaction {
-            open: OpenTransaction::begin(session, script, run_options)?,
+            open,
+            reservation,
             replica: self.clone(),
             options: options.clone().with_mode(attempt.mode),
             is_online: attempt.is_online,
@@ -284,7 +294,9 @@ impl WriteTransaction {
             self.replica.check_portable(std::slice::from_ref(statement), self.is_online)?;
         }
         let result = self.writer.check_not_preempted();
+        self.reservation.iter().for_each(|reservation| reservation.set_idle(false));
         let result = result.and_then(|()| self.open.run_statement(statement, named));
+        self.reservation.iter().for_each(|reservation| reservation.set_idle(true));
         let output = result.inspect_err(|error| {
             self.replica.handle_taken_rowid(error);
             AttemptRecord::add_error(&self.record, error);
@@ -365,11 +377,14 @@ impl WriteTransaction {
 
     /// Like [`Self::commit`]. Also returns the numbers that have replaced its placeholders, unless it
     /// is only queued.
-    pub fn commit_with_numbers(self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
+    pub fn commit_with_numbers(mut self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
         let is_online = self.is_online && !self.replica.engine.lock().is_offline;
         let record = self.record.clone();
         let add_error = |error: &Error| AttemptRecord::add_error(&record, error);
-        let pending = self.submit_claimed().inspect_err(add_error)?;
+        let reservation =
+            self.reservation.take().inspect(|reservation| reservation.set_idle(false));
+        let ticket = reservation.as_ref().map(RenewedReservation::get_ticket);
+        let pending = self.submit_with_ticket(ticket).inspect_err(add_error)?;
         let local_rows = pending.get_local_result().rows;
         let result = pending.wait_if_online(is_online).inspect_err(add_error)?;
         let numbers = match_numbers(&local_rows, &result.rows);
@@ -383,10 +398,18 @@ impl WriteTransaction {
 
     /// Commits as [`Replica::submit_claimed_script`] does.
     pub fn submit_claimed(self) -> Result<PendingWrite> {
+        if self.reservation.is_some() {
+            bail!(InvalidArgument, "a transaction with `reserve` must wait for its `commit`");
+        }
+        self.submit_with_ticket(None)
+    }
+
+    fn submit_with_ticket(self, ticket: Option<Ticket>) -> Result<PendingWrite> {
         self.writer.forbid_preemption()?;
         let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let mut attempt = Attempt::new(&self.replica, &self.options, self.is_online);
+        attempt.ticket = ticket.filter(|_| execution.is_write);
         if let Some(record) = &self.record {
             let mut record = record.lock();
             attempt.reference.id = record.transaction_id;

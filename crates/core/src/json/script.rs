@@ -1,6 +1,6 @@
 //! The JSON form of a script.
 
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Map, Value as Json, json};
 
 use super::{convert_value, parse_value};
@@ -46,7 +46,7 @@ struct ScriptFile {
     parameters: Map<String, Json>,
     user_version: Option<i32>,
     #[serde(flatten)]
-    settings: Map<String, Json>,
+    other_fields: Map<String, Json>,
 }
 
 #[derive(Deserialize)]
@@ -69,6 +69,18 @@ struct StatementEntry {
 ///
 /// The script's time and seed are left at zero.
 pub fn parse_script(text: &str) -> Result<Script> {
+    parse_script_with_options(text).map(|(script, NoOptions {})| script)
+}
+
+/// The options of a script that has only its own fields.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoOptions {}
+
+/// Like [`parse_script`]. The fields that do not belong to the script are parsed as `Options`.
+pub fn parse_script_with_options<Options: DeserializeOwned>(
+    text: &str,
+) -> Result<(Script, Options)> {
     check_limit("the script size in bytes", text.len(), 2 * MAX_SCRIPT_BYTES)?;
     let convert_cause = |cause| error!(InvalidArgument, "invalid script: {cause}");
     let text = text.trim_start_matches('\u{feff}');
@@ -82,14 +94,16 @@ pub fn parse_script(text: &str) -> Result<Script> {
         bail!(InvalidArgument, "invalid script: it has no statement");
     }
     let mut script = Script { user_version: file.user_version, ..Script::default() };
-    for (name, json) in &file.settings {
+    let mut options = Map::new();
+    for (name, json) in file.other_fields {
         match (Setting::ALL.into_iter().find(|setting| setting.get_name() == name), json) {
-            (Some(setting), Json::Bool(value)) => script.settings.set(setting, *value),
+            (Some(setting), Json::Bool(value)) => script.settings.set(setting, value),
             (Some(_), Json::Null) => {}
             (Some(_), _) => bail!(InvalidArgument, "invalid script: `{name}` is not a boolean"),
-            (None, _) => bail!(InvalidArgument, "invalid script: unknown field `{name}`"),
+            (None, json) => _ = options.insert(name, json),
         }
     }
+    let options = serde_json::from_value(options.into()).map_err(convert_cause)?;
     for (index, entry) in file.statements.into_iter().enumerate() {
         let statement = parse_statement(entry).map_err(|cause| {
             error!(InvalidArgument, "invalid script: statement {index}: {}", cause.message)
@@ -97,7 +111,7 @@ pub fn parse_script(text: &str) -> Result<Script> {
         script.statements.push(statement);
     }
     script.parameters = parse_named_values(&file.parameters)?;
-    Ok(script)
+    Ok((script, options))
 }
 
 fn parse_named_values(values: &Map<String, Json>) -> Result<Vec<(String, Value)>> {

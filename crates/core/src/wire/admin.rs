@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{BackupOperation, SnapshotInfo};
 use crate::{LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional};
+use super::SnapshotInfo;
+use crate::{
+    Error, LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional,
+};
 
 /// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, `FindSnapshot` needs
 /// `write`, and the rest `admin`.
@@ -89,6 +93,12 @@ pub enum VolumeAdminOperation {
     /// Replies `Volumes` with the forks, deleted or not, that descend from a volume, which may be
     /// deleted. Needs `VolumeRef::id`.
     ListForks,
+    /// Replies with any number of `Refusals`: up to `limit` of those at or before the head `until`.
+    ListRefusals {
+        device: Option<String>,
+        until: Option<Lsn>,
+        limit: u32,
+    },
 }
 
 /// Manages the cluster. Needs `admin` access to all volumes.
@@ -123,6 +133,8 @@ pub enum ClusterOperation {
     /// Replies with any number of `Json`, each an array of device names.
     ListRevokedDevices,
     Backup(BackupOperation),
+    /// Replies with any number of `Devices`: those whose last sync is at least this long ago.
+    ListDevices { min_age_ms: u64 },
 }
 
 /// How a rebuild treats the objects of the lost cluster.
@@ -151,6 +163,8 @@ pub enum AdminReply {
         end_ms: u64,
     },
     Bytes(bytes::Bytes),
+    Refusals(Vec<RefusalInfo>),
+    Devices(Vec<DeviceInfo>),
 }
 
 /// The state of a volume.
@@ -222,4 +236,26 @@ pub struct LeaseInfo {
     pub expires_at_ms: u64,
     /// An estimate of the stored bytes that this snapshot needs and the head does not.
     pub held_bytes: u64,
+}
+
+/// A write that the servers have refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefusalInfo {
+    /// The head at the time.
+    pub lsn: Lsn,
+    pub time_ms: u64,
+    pub device: String,
+    pub transaction_id: TransactionId,
+    pub error: Error,
+}
+
+/// The last sync of one device with one volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    pub device: String,
+    pub volume: String,
+    pub last_sync_ms: u64,
+    /// The newest snapshot that it holds a lease on.
+    pub lsn: Lsn,
+    pub head_lsn: Lsn,
 }

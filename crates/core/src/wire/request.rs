@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChangeFilter, ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation,
-    codec::decode_limited_value,
+    ChangeFilter, ClusterOperation, RemoteWrite, SplicedPages, StagedScript, ValueChunk,
+    VolumeAdminOperation, codec::decode_limited_value,
 };
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
@@ -106,6 +106,10 @@ pub enum Operation {
     /// One `Head` now. The reply ends once a head matches the filter, and the last `Head` is that
     /// one. Takes no lease.
     WaitForChange(ChangeFilter),
+    /// Runs a read on the head, linearizably and without a lease: `Snapshot`, then `Rows`.
+    Query(#[serde(with = "crate::decoded_size::counted_box")] Box<Script>),
+    /// One `Outcome` or `Undecided`.
+    Execute(RemoteWrite),
 }
 
 /// Uploads writes, then optionally waits for a reservation, then optionally syncs.

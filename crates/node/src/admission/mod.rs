@@ -182,7 +182,16 @@ fn compute_volume_key(volume: &VolumeRef) -> VolumeKey {
 /// Returns `None` if `operation` is never deferred. A fetch continues admitted work, and the
 /// sequencer orders the requests of a reservation.
 fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
-    let Operation::Exchange(exchange) = operation else { return None };
+    let create_arrival = |key: &[u8]| {
+        let (kind, key) = (classify_operation(operation), compute_checksum(key));
+        Some(Arrival { kind, key, predecessor_key: None })
+    };
+    let exchange = match operation {
+        Operation::Exchange(exchange) => exchange,
+        Operation::Query(_) => return create_arrival(device.as_bytes()),
+        Operation::Execute(write) => return create_arrival(&write.transaction_id.0),
+        _ => return None,
+    };
     let compute_key = |reference: WriteRef| compute_checksum(&reference.id.0);
     let first_write = exchange.writes.first();
     exchange.ticket.is_none().then(|| Arrival {
@@ -199,9 +208,10 @@ fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
 fn classify_operation(operation: &Operation) -> RequestKind {
     match operation {
         Operation::Exchange(exchange) if exchange.writes.is_empty() => RequestKind::Read,
-        Operation::Fetch { .. } | Operation::Changes { .. } | Operation::WaitForChange(_) => {
-            RequestKind::Read
-        }
+        Operation::Fetch { .. }
+        | Operation::Changes { .. }
+        | Operation::WaitForChange(_)
+        | Operation::Query(_) => RequestKind::Read,
         _ => RequestKind::Write,
     }
 }

@@ -1,8 +1,8 @@
 //! Manages one volume.
 
 use lazypage_core::{
-    Digest, Result, TransactionId, VolumeId, bail, error,
-    limits::check_name,
+    Digest, Lsn, Result, TransactionId, VolumeId, bail, error,
+    limits::{check_limit, check_name},
     wire::{AdminReply, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
 };
 use lazypage_shard::ForkRequest;
@@ -16,6 +16,8 @@ use crate::names::{claim_name, list_deleted_volumes};
 
 /// Commits in one reply to `Log`.
 const MAX_LOG_LENGTH: u32 = 10_000;
+/// A recorded refusal has up to 22 KiB.
+const REFUSALS_PER_FRAME: usize = 256;
 
 /// Sends the frames of `operation`, except the last.
 pub async fn run_admin_operation(
@@ -74,6 +76,16 @@ pub async fn run_admin_operation(
         | ListForks => describe_volume(context, volume_id)?,
         Log { until, limit } => {
             AdminReply::Log(shard.list_commits(volume_id, until, limit.min(MAX_LOG_LENGTH)).await?)
+        }
+        ListRefusals { device, until, limit } => {
+            check_limit("the number of listed refusals", limit, MAX_LOG_LENGTH)?;
+            let (device, until) = (device.as_deref(), until.unwrap_or(Lsn::MAX));
+            let refusals = shard.list_refusals(volume_id, device, until, limit as usize).await?;
+            for refusals in refusals.chunks(REFUSALS_PER_FRAME) {
+                let reply = AdminReply::Refusals(refusals.to_vec());
+                context.sink.send_frame(&Frame::Admin(reply)).await?;
+            }
+            return Ok(());
         }
         Restore { transaction_id: id, to_lsn, base_lsn } => {
             let digest = Digest::hash_bytes(format!("restore {to_lsn} on {base_lsn}").as_bytes());

@@ -76,6 +76,7 @@ pub async fn run_cluster_operation(
         }
         ClusterOperation::ListVolumes
         | ClusterOperation::ListDeletedVolumes
+        | ClusterOperation::ListDevices { .. }
         | ClusterOperation::TakeOverStorage { .. }
         | ClusterOperation::Rebuild(_) => {}
     }
@@ -185,6 +186,12 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
             for volumes in shard.list_deleted_volumes()?.chunks(VOLUMES_PER_FRAME) {
                 sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes.to_vec())))
                     .await?;
+            }
+            Ok(())
+        }
+        ClusterOperation::ListDevices { min_age_ms } => {
+            for devices in shard.list_devices(*min_age_ms)?.chunks(DEVICES_PER_FRAME) {
+                sink.send_frame(&Frame::Admin(AdminReply::Devices(devices.to_vec()))).await?;
             }
             Ok(())
         }

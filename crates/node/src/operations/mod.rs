@@ -8,6 +8,7 @@ mod math_indexes;
 mod outbox;
 mod pages;
 mod recording;
+mod remote;
 mod retries;
 mod script_write;
 mod staged_script;
@@ -146,6 +147,10 @@ pub async fn run_operation(
         Operation::Subscribe => subscriptions::send_heads(context, volume).await,
         Operation::WaitForChange(filter) => {
             subscriptions::wait_for_change(context, volume, filter).await
+        }
+        Operation::Query(script) => Box::pin(remote::run_query(context, volume, &script)).await,
+        Operation::Execute(write) => {
+            Box::pin(remote::run_write(context, volume, write, backlog_guard)).await
         }
         Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,
     }

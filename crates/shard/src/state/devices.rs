@@ -12,6 +12,8 @@ pub(crate) struct DeviceRecord {
     pub first_lsn: Lsn,
     /// At or after the deadline of each of the device's leases. It then counts as new again.
     pub deadline_ms: u64,
+    /// The Unix time of its last lease. It is 0 if release 0.3.0 or an earlier one has granted that.
+    pub last_sync_ms: u64,
 }
 
 /// The devices of one volume, by the name in their token.
@@ -34,8 +36,14 @@ impl Devices {
             record.deadline_ms = record.deadline_ms.max(deadline_ms);
             return;
         }
-        self.records.insert(device.into(), DeviceRecord { first_lsn: lsn, deadline_ms });
+        let record = DeviceRecord { first_lsn: lsn, deadline_ms, last_sync_ms: 0 };
+        self.records.insert(device.into(), record);
         self.deadline_ms = self.deadline_ms.into_iter().chain([deadline_ms]).min();
+    }
+
+    /// Notes that the registered `device` has synced at the Unix time `time_ms`.
+    pub fn record_sync(&mut self, device: &str, time_ms: u64) {
+        self.records.get_mut(device).into_iter().for_each(|record| record.last_sync_ms = time_ms);
     }
 
     pub fn remove_device(&mut self, device: &str) {

@@ -269,6 +269,7 @@ impl Volume {
                 let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
                 self.retention.take_lease(lease_id, &device, self.head.snapshot, deadline_ms)?;
                 self.devices.register_device(&device, self.head.snapshot.id.lsn, deadline_ms);
+                self.devices.record_sync(&device, time.wall_ms);
                 if let Some(owner) = slot_owner {
                     self.slots.assign_slot(owner, time.clock_ms, deadline_ms);
                 }

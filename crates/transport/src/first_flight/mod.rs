@@ -105,7 +105,11 @@ pub(crate) fn is_replay_safe(request: &Request) -> bool {
                 && exchange.reserve.is_none()
                 && exchange.sync.as_ref().is_none_or(|sync| sync.is_replayable)
         }
-        Operation::Fetch { .. } | Operation::Changes { .. } | Operation::FindOutcome(..) => true,
+        Operation::Fetch { .. }
+        | Operation::Changes { .. }
+        | Operation::FindOutcome(..)
+        | Operation::Query(_)
+        | Operation::Execute(_) => true,
         _ => false,
     }
 }

@@ -119,14 +119,17 @@ impl FrameReader<'_> {
     }
 }
 
-/// Returns the method, the path and the host in the QPACK `block`.
+/// Returns the method, the path, the host and any authorization in the QPACK `block`.
 fn decode_head(mut block: &[u8]) -> Option<request::Parts> {
     let fields = decode_stateless(&mut block, MAX_HEADER_BYTES).ok()?.fields;
     let find_value =
         |name: &str| Some(&*fields.iter().find(|it| it.name == name.as_bytes())?.value);
     let request = Request::builder().method(find_value(":method")?).uri(find_value(":path")?);
-    let request = request.header(header::HOST, find_value(":authority")?).body(()).ok()?;
-    Some(request.into_parts().0)
+    let mut request = request.header(header::HOST, find_value(":authority")?);
+    if let Some(authorization) = find_value("authorization") {
+        request = request.header(header::AUTHORIZATION, authorization);
+    }
+    Some(request.body(()).ok()?.into_parts().0)
 }
 
 fn encode_frame_header(frame_type: u32, length: usize) -> io::Result<Bytes> {

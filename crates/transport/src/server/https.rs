@@ -1,6 +1,6 @@
 //! The HTTPS listener: `POST /lazypage/vN` with the envelope as body, answered with frames.
 //!
-//! Any origin may call it, because the token is in the body and no cookie is involved.
+//! Any origin may call it, because each request carries its token and no cookie is involved.
 
 use std::convert::Infallible;
 use std::io;
@@ -33,7 +33,7 @@ use super::http3::build_alternative_service;
 use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
 use super::session::Session;
 use super::stall_monitor::StallMonitor;
-use super::{FrameSink, HandshakeAttempt, RequestContext};
+use super::{FrameSink, HandshakeAttempt, RequestContext, sql_api};
 use crate::listener::accept_connections;
 use crate::tls::REFUSAL_ALERT;
 
@@ -221,7 +221,7 @@ pub(super) async fn route_request(
     if request.method == Method::OPTIONS {
         let headers = [
             (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization"),
             (header::ACCESS_CONTROL_MAX_AGE, "86400"),
         ];
         return build_response(StatusCode::NO_CONTENT, &headers, stream::empty().boxed());
@@ -231,11 +231,14 @@ pub(super) async fn route_request(
         let headers = [(header::CONTENT_TYPE, "text/plain"), (header::CACHE_CONTROL, "no-store")];
         return build_response(StatusCode::OK, &headers, stream::iter([text]).boxed());
     }
+    if request.uri.path().starts_with(sql_api::PATH_PREFIX) {
+        return sql_api::serve_request(request, upload, context, session, service).await;
+    }
     if request.uri.path() != path || request.method != Method::POST {
         let is_other_path = request.uri.path() != path;
         let status =
             if is_other_path { StatusCode::NOT_FOUND } else { StatusCode::METHOD_NOT_ALLOWED };
-        let text = Bytes::from(format!("this server supports only POST {path}\n"));
+        let text = Bytes::from(format!("this server supports only POST {path} and /v1/volumes/\n"));
         let headers = [(header::CONTENT_TYPE, "text/plain"), (header::ALLOW, "OPTIONS, POST")];
         return build_response(status, &headers, stream::iter([text]).boxed());
     }
@@ -261,7 +264,7 @@ async fn read_request(body: Incoming, service: &RequestService) -> Result<Reques
     Ok(buffer)
 }
 
-fn build_response(
+pub(super) fn build_response(
     status: StatusCode,
     headers: &[(header::HeaderName, &'static str)],
     chunks: BoxStream<'static, Bytes>,

@@ -10,6 +10,7 @@ mod https;
 mod quic;
 mod request;
 mod session;
+mod sql_api;
 mod stall_monitor;
 
 use std::io;
@@ -25,7 +26,9 @@ pub use certificate::BrowserCertificate;
 use certificate::{BrowserKey, CertificateResolver};
 use endpoint_thread::EndpointThread;
 use request::RequestService;
-pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
+pub use request::{
+    DeviceRequest, FrameSink, RequestContext, RequestHandler, SqlEndpoint, SqlRequest,
+};
 
 use crate::QuicTuning;
 pub use crate::first_flight::FirstFlightKeys;

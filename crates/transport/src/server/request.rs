@@ -55,6 +55,29 @@ impl DeviceRequest {
     }
 }
 
+/// The last segment of the path of an [`SqlRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SqlEndpoint {
+    /// Only reads.
+    Query,
+    /// May write.
+    Execute,
+}
+
+/// A request to the HTTP API, whose token is valid.
+pub struct SqlRequest {
+    /// The name in the path, decoded.
+    pub volume: String,
+    /// What the path asks for.
+    pub endpoint: SqlEndpoint,
+    /// The bearer token.
+    pub token: String,
+    /// The result of [`RequestHandler::verify_token`].
+    pub claims: Arc<Claims>,
+    /// A script in JSON.
+    pub body: Bytes,
+}
+
 /// Answers the requests of devices.
 #[async_trait]
 pub trait RequestHandler: Send + Sync + 'static {
@@ -72,6 +95,11 @@ pub trait RequestHandler: Send + Sync + 'static {
 
     /// Returns the claims of a request's token, or refuses the request before it is decoded.
     fn verify_token(&self, token: &str) -> Result<Arc<Claims>>;
+
+    /// Returns the JSON body of the response to `request`.
+    async fn handle_sql_request(&self, _request: SqlRequest, _: RequestContext) -> Result<Bytes> {
+        bail!(Unsupported, "this server has no HTTP API")
+    }
 
     /// Handles `request`. The last frame that it sends must be
     /// `Frame::Done` or `Frame::Error`.
@@ -109,9 +137,7 @@ impl FrameSink {
     pub async fn send_encoded(&self, mut frames: Bytes) -> Result<()> {
         if let Some(session) = &self.session {
             session.observe_frames(&frames);
-            if let Some(monitor) = session.stall_monitor.get() {
-                frames = monitor.track_frames(frames);
-            }
+            frames = session.track_delivery(frames);
         }
         crate::batch::yield_if_overdue().await;
         self.sender
@@ -148,6 +174,13 @@ pub(super) struct RequestBuffer {
     /// The request has arrived before the end of its handshake.
     pub may_be_replayed: bool,
     permit: Option<OwnedSemaphorePermit>,
+}
+
+impl RequestBuffer {
+    /// Returns the bytes, which stay charged until the permit is dropped.
+    pub fn into_parts(self) -> (Bytes, Option<OwnedSemaphorePermit>) {
+        (self.bytes.into(), self.permit)
+    }
 }
 
 impl RequestService {

@@ -25,6 +25,18 @@ impl Session {
         self.is_served.load(Relaxed)
     }
 
+    pub fn mark_served(&self) {
+        self.is_served.store(true, Relaxed);
+    }
+
+    /// Returns `bytes`. The connection is closed if the client does not read them in time.
+    pub fn track_delivery(&self, bytes: Bytes) -> Bytes {
+        match self.stall_monitor.get() {
+            Some(monitor) => monitor.track_frames(bytes),
+            None => bytes,
+        }
+    }
+
     /// Notes the encoded `frames` of a reply.
     pub fn observe_frames(&self, frames: &[u8]) {
         if self.is_served() {
@@ -34,7 +46,7 @@ impl Session {
         decoder.push_bytes(frames);
         while let Ok(Some(frame)) = decoder.take_frame() {
             if !matches!(frame, Frame::Error(_) | Frame::KeepAlive | Frame::Route { .. }) {
-                self.is_served.store(true, Relaxed);
+                self.mark_served();
             }
         }
     }

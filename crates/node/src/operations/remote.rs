@@ -1,0 +1,68 @@
+//! Runs SQL for a caller that has no replica. Neither a query nor a write takes a lease.
+
+use std::time::Duration;
+
+use lazypage_core::{
+    ErrorKind, Result, bail,
+    limits::MAX_QUERY_RESULT_BYTES,
+    script::{Script, ViewLsn},
+    wire::{Frame, QueryRows, RemoteWrite, VolumeRef, encode_frame},
+};
+use lazypage_executor::{RunOptions, Sandbox, check_transaction_control};
+
+use super::{Context, exchange::run_exchange};
+use crate::{
+    admission::BacklogGuard,
+    sandbox::{Interruption, SqlSession},
+};
+
+/// Enough to aggregate several gigabytes. Such a query runs in a worker of low priority.
+const MAX_QUERY_CPU_TIME: Duration = Duration::from_secs(30);
+
+/// Sends `Snapshot` and `Rows`. The snapshot has every commit that was acknowledged before the call.
+pub async fn run_query(context: &Context<'_>, volume: &VolumeRef, script: &Script) -> Result<()> {
+    check_transaction_control(script)?;
+    let view = context.shard.open_head(context.resolve_linearizably(volume).await?)?;
+    let info = view.get_info();
+    let sandbox = Sandbox {
+        max_cpu_time: MAX_QUERY_CPU_TIME,
+        max_output_bytes: MAX_QUERY_RESULT_BYTES,
+        ..Sandbox::default()
+    };
+    let options = RunOptions {
+        deny_writes: true,
+        keep_earlier_rows: true,
+        create_read_token: true,
+        sandbox: Some(sandbox),
+        ..RunOptions::default()
+    };
+    let output = match SqlSession::new(context, view).run_script(script, &options, false).await {
+        Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => {
+            bail!(Unavailable, "snapshot {} has expired during the query", info.id.lsn)
+        }
+        result => result??,
+    };
+    let Some((statements, mut read_token)) = output.read.map(|read| *read) else {
+        bail!(Internal, "the SQL worker has returned no rows for a query");
+    };
+    for basis in read_token.queries.iter_mut().filter_map(|query| query.basis.as_mut()) {
+        basis.view = ViewLsn::At(info.id.lsn);
+    }
+    let rows = QueryRows { statements, read_token, ..QueryRows::default() };
+    let frame = context.memory.charge_frames(encode_frame(&Frame::Rows(Box::new(rows)))?)?;
+    context.sink.send_frame(&Frame::Snapshot(info)).await?;
+    context.sink.send_encoded(frame).await
+}
+
+/// Sends the `Outcome` of `write`, or `Undecided`.
+pub async fn run_write(
+    context: &Context<'_>,
+    volume: &VolumeRef,
+    write: RemoteWrite,
+    backlog_guard: Option<BacklogGuard>,
+) -> Result<()> {
+    check_transaction_control(&write.script)?;
+    let volume_id = context.resolve_volume(volume).await?;
+    let head_lsn = context.shard.get_head(volume_id)?.snapshot.id.lsn;
+    run_exchange(context, volume_id, write.into_exchange(head_lsn), backlog_guard).await
+}
