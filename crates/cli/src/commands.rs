@@ -14,6 +14,7 @@ mod server;
 mod shell;
 mod snapshot_choice;
 mod sql;
+mod sql_output;
 mod status;
 mod support;
 mod topology;

@@ -81,13 +81,18 @@ pub fn print_result(result: anyhow::Result<Report>, is_json: bool) -> ExitCode {
         }
         Report { text: Vec::new(), ..report }
     });
-    match print_report(&report, is_json) {
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+    match ignore_broken_pipe(print_report(&report, is_json)) {
+        Err(error) => {
             eprintln!("error: cannot write to standard output: {error}");
             ExitCode::FAILURE
         }
-        _ => ExitCode::from(report.exit_code),
+        Ok(()) => ExitCode::from(report.exit_code),
     }
+}
+
+/// A reader such as `head` may end before the output does.
+pub fn ignore_broken_pipe(result: std::io::Result<()>) -> std::io::Result<()> {
+    result.or_else(|error| if error.kind() == std::io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 
 pub fn print_report(report: &Report, is_json: bool) -> std::io::Result<()> {
@@ -184,27 +189,40 @@ fn format_cell(value: &Value) -> String {
 
 /// Aligns columns. Control characters are escaped, so stored text cannot drive the terminal.
 pub fn format_table(mut rows: Vec<Vec<String>>) -> String {
-    // One long value must not pad every other row to its length.
+    let mut widths = ColumnWidths::default();
+    rows.iter_mut().for_each(|row| widths.add_row(row));
+    rows.iter().map(|row| widths.format_row(row)).collect()
+}
+
+/// The widths of a table's columns, in characters.
+#[derive(Default)]
+pub struct ColumnWidths(Vec<usize>);
+
+impl ColumnWidths {
+    /// One long value must not pad every other row to its length.
     const MAX_PADDED_WIDTH: usize = 60;
-    let mut widths = Vec::new();
-    for row in &mut rows {
-        widths.resize(widths.len().max(row.len()), 0);
-        for (cell, width) in row.iter_mut().zip(&mut widths) {
+
+    /// Escapes the control characters in `row`, and widens the columns for it.
+    pub fn add_row(&mut self, row: &mut [String]) {
+        self.0.resize(self.0.len().max(row.len()), 0);
+        for (cell, width) in row.iter_mut().zip(&mut self.0) {
             if cell.contains(char::is_control) {
                 *cell = escape_control_characters(cell);
             }
-            *width = cell.chars().count().min(MAX_PADDED_WIDTH).max(*width);
+            *width = cell.chars().take(Self::MAX_PADDED_WIDTH).count().max(*width);
         }
     }
-    let mut text = String::new();
-    for row in rows {
+
+    /// Returns the line of a `row` that was added.
+    pub fn format_row(&self, row: &[impl AsRef<str>]) -> String {
+        let mut line = String::new();
         if let Some((last_cell, cells)) = row.split_last() {
-            text.extend(cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")));
-            text += last_cell;
+            let cells = cells.iter().map(AsRef::as_ref).zip(&self.0);
+            line.extend(cells.map(|(cell, width)| format!("{cell:width$}  ")));
+            line += last_cell.as_ref();
         }
-        text.push('\n');
+        line + "\n"
     }
-    text
 }
 
 fn escape_control_characters(text: &str) -> String {

@@ -41,6 +41,13 @@ impl FileStore {
     /// and with `InvalidArgument` if it is not a replica but has a file that a replica would write.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref();
+        if directory == Path::new(":memory:") {
+            bail!(
+                InvalidArgument,
+                "a replica needs a directory for its outbox, and cannot be \":memory:\"; \
+                 pass a temporary directory, or run SQL remotely"
+            );
+        }
         let add_path = |cause| describe_failure(directory, cause);
         let directory = std::path::absolute(directory).map_err(add_path)?;
         let new_count = directory.ancestors().take_while(|path| !path.exists()).count();

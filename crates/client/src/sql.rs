@@ -24,7 +24,7 @@ mod write;
 pub use crate::connection::UnknownCounters;
 pub use lazypage_core::script::Counters;
 use lazypage_core::script::{Script, Statement, Value};
-pub use lazypage_executor::{Aggregate, Collation, UserFunction};
+pub use lazypage_executor::{Aggregate, Collation, RowSpool, UserFunction};
 pub use numbers::AssignedNumber;
 pub(crate) use pragma::{DEFER_FOREIGN_KEYS, Pragma};
 pub use read::{QueryResult, ReadOptions};

@@ -5,7 +5,7 @@
 //!
 //! Each of these modules imports only later ones: `pool`, `connection`, `transaction`, `run`,
 //! `catalogs`, `session`, `tracker`, `execution`, `record`, `verify`, `rowids`, `statement`, `row_event`,
-//! `schema`, `options`.
+//! `schema`, `options`, `row_spool`.
 
 mod catalogs;
 mod connection;
@@ -14,6 +14,7 @@ mod options;
 mod pool;
 mod record;
 mod row_event;
+mod row_spool;
 mod rowids;
 mod run;
 mod schema;
@@ -38,6 +39,7 @@ pub use options::{ConnectionOptions, RunMode, RunOptions, Sandbox};
 pub use pool::{AttachedSource, ConnectionPool, PooledConnection};
 pub use record::random_keys::UnclassifiedValues;
 pub use record::write_set::list_relied_keys;
+pub use row_spool::{RowSpool, SharedRowSpool};
 pub use run::parents::is_read_optional;
 pub use statement::boundaries::{TransactionBoundaries, check_transaction_control};
 pub use statement::control::{TransactionControl, parse_transaction_control};

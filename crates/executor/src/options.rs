@@ -120,6 +120,9 @@ pub struct RunOptions {
     pub discard_rows: bool,
     /// Allows a rollback instead of a commit, which keeps SQLite's page cache. For prefetching.
     pub discard_changes: bool,
+    /// Receives the rows of each statement, which then returns only its columns.
+    #[serde(skip)]
+    pub row_spool: Option<crate::SharedRowSpool>,
     /// Fills in [`Execution::earlier_rows`](crate::Execution::earlier_rows).
     pub keep_earlier_rows: bool,
     /// Keeps larger samples of the changed rows, so that a conflict can list them.

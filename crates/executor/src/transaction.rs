@@ -52,6 +52,7 @@ pub struct Transaction {
     /// Whether a conflict has the rows that were found. Keeping them takes most of the allocations.
     explains_conflicts: bool,
     remaining_output_bytes: usize,
+    row_spool: Option<crate::SharedRowSpool>,
     seed: u64,
     time_ms: u64,
     variables: Variables,
@@ -103,6 +104,7 @@ impl Transaction {
             remaining_output_bytes: (sandbox.map(|sandbox| sandbox.max_output_bytes))
                 .or(options.max_output_bytes)
                 .unwrap_or(usize::MAX),
+            row_spool: options.row_spool.clone(),
             seed: script.seed,
             time_ms: script.time_ms,
             variables: Variables::new(

@@ -164,6 +164,10 @@ impl Authorizer {
             bail!(SqlError, "ATTACH and DETACH are not allowed: a transaction covers one volume");
         }
         if self.is_sandboxed || self.requires_portability {
+            // SQLite promises no effect of it, and applications run it whenever they close.
+            if action.code == SQLITE_PRAGMA && is_listed(action.first, &["optimize"]) {
+                return Ok(SQLITE_IGNORE);
+            }
             check_sandbox_policy(action)?;
         }
         // No pragma is cached, so each run is reported, also that of a table-valued function.

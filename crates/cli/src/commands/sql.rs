@@ -4,22 +4,23 @@ use std::{
     fs::File,
     io::{self, BufRead, Read},
     path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
 use lazypage_client::{
-    ReadToken, Replica, Rows, Script, TransactionBoundaries, TransactionId, Value, WriteMode,
+    ReadToken, Replica, Rows, Script, TransactionBoundaries, TransactionId, WriteMode,
     WriteOptions, WriteResult, WriteStatus,
     json::{self, add_statistics, convert_write_result, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
-use lazypage_executor::split_statements;
+use lazypage_executor::{may_write, split_statements};
 use serde_json::json;
 
-use super::shell::{
-    self,
-    input::{StatementBuffer, read_lines},
+use super::{
+    shell::{self, input::{StatementBuffer, read_lines}},
+    sql_output::{SpooledRows, format_cell},
 };
 use crate::{
     context::{GlobalArguments, ReplicaArguments},
@@ -30,6 +31,8 @@ use crate::{
 const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
 /// A strict transaction with more SQL on standard input runs while it is read.
 const MAX_BUFFERED_SQL_BYTES: usize = 1 << 20;
+
+const OUTPUT_FAILURE: &str = "cannot write to standard output";
 
 enum Input {
     Shell,
@@ -186,8 +189,14 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
     }
     let replica = arguments.replica.open_replica(global)?;
     replica.set_offline(arguments.offline);
+    let mut spool = None;
     let result = match input {
         Input::Shell => return shell::run_shell(&replica, arguments),
+        Input::Script(script) if !script.statements.iter().any(|it| may_write(&it.sql)) => {
+            let mut settings = replica.get_settings().clone();
+            settings.set_row_spool(spool.insert(Arc::new(SpooledRows::new(global.json))).clone());
+            arguments.run_script(&replica.with_settings(settings), &script)
+        }
         Input::Script(script) => arguments.run_script(&replica, &script),
         Input::Stream(start) => arguments.run_stream(&replica, start.chain(io::stdin().lock())),
     };
@@ -207,13 +216,19 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
         let count = status.refused_write_count;
         eprintln!("warning: {count} refused write(s) remain; see `lazypage outbox list`");
     }
+    // The last statement may be a COMMIT, which leaves the rows of an earlier one in the spool.
+    let spool = spool.filter(|_| !result.rows.columns.is_empty());
     if !global.json {
-        return Ok(Report::new(json!({}), format_result(&result)));
+        let Some(spool) = spool else { return Ok(Report::new(json!({}), format_result(&result))) };
+        spool.print_table(result.rows.columns).context(OUTPUT_FAILURE)?;
+        return Ok(Report::already_printed());
     }
     let mut json = add_statistics(convert_write_result(&result), statistics);
     json["queued_write_count"] = status.queued_write_count.into();
     json["refused_write_count"] = status.refused_write_count.into();
-    Ok(Report::new(json, ""))
+    let Some(spool) = spool else { return Ok(Report::new(json, "")) };
+    spool.print_json(&json).context(OUTPUT_FAILURE)?;
+    Ok(Report::already_printed())
 }
 
 fn run_remote_script(
@@ -249,11 +264,7 @@ pub fn format_rows(rows: &Rows) -> String {
     if rows.columns.is_empty() {
         return String::new();
     }
-    let format_value = |value: &Value| match value {
-        Value::Text(text) => text.clone(),
-        value => value.to_string(),
-    };
-    let body = rows.rows.iter().map(|row| row.iter().map(format_value).collect());
+    let body = rows.rows.iter().map(|row| row.iter().map(format_cell).collect());
     format_table(std::iter::once(rows.columns.clone()).chain(body).collect())
 }
 

@@ -13,7 +13,7 @@ use lazypage_executor::{
 };
 use lazypage_replica::{OutboxEntry, WriteMode};
 
-use super::{ReadOptions, session::Session, write::checked::limit_expectations};
+use super::{ReadOptions, session::Session, write::checked::{check_server_limits, limit_expectations}};
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
     pending_write::Submission, view::View,
@@ -430,6 +430,9 @@ impl Replica {
         if !execution.is_write {
             execution.read_token.iter_mut().for_each(|token| session.complete_token(token));
             return Ok(self.finish_read(lsn, rows, execution.read_token, attempt));
+        }
+        if !is_strict && attempt.ticket.is_none() {
+            check_server_limits(&script, &execution)?;
         }
         // The rows of a script that is sent at once come from the server.
         if attempt.is_online && !is_strict {

@@ -133,6 +133,7 @@ impl Replica {
     fn accepts_early_rows(&self, script: &Script) -> bool {
         self.engine.client.uses_early_rows() != Some(false)
             && self.settings.definitions.is_none()
+            && self.settings.row_spool.is_none()
             && script.statements.iter().all(is_portable_query)
     }
 
@@ -191,7 +192,8 @@ impl Replica {
             let mut session = self.open_session(view, may_fetch)?;
             session.get_reader().accepts_rows = accepts_rows;
             session.get_reader().predicts_reads = self.engine.client.predicts_reads;
-            let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
+            let row_spool = self.settings.row_spool.clone();
+            let run_options = RunOptions { keep_earlier_rows: true, row_spool, ..create_read_options() };
             let result = session.run_script(script, run_options);
             session.get_reader().detach_predictions();
             Ok::<_, crate::Error>((session, result))

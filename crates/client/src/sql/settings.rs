@@ -9,7 +9,7 @@ use lazypage_core::{
     Access, Result, bail,
     script::{Counters, Rows, Script, Setting, Settings, Value},
 };
-use lazypage_executor::{Collation, UserDefinitions, UserFunction};
+use lazypage_executor::{Collation, RowSpool, SharedRowSpool, UserDefinitions, UserFunction};
 use lazypage_replica::WriteMode;
 
 use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY, is_client_pragma};
@@ -27,6 +27,7 @@ pub struct ConnectionSettings {
     pub(super) definitions: Option<Arc<UserDefinitions>>,
     pub(super) user_version: Option<i32>,
     pub(super) is_local_only: bool,
+    pub(super) row_spool: Option<SharedRowSpool>,
 }
 
 impl ConnectionSettings {
@@ -85,6 +86,12 @@ impl ConnectionSettings {
     /// Makes reads fail with `NotResident` instead of waiting for the network.
     pub fn set_local_only(&mut self, is_local_only: bool) {
         self.is_local_only = is_local_only;
+    }
+
+    /// Makes [`Replica::query_script`] pass the rows of the last statement to `spool`, instead of
+    /// returning them.
+    pub fn set_row_spool(&mut self, spool: Arc<dyn RowSpool>) {
+        self.row_spool = Some(SharedRowSpool(spool));
     }
 
     /// Adds, replaces or removes a SQL function, for reads and `Strict` writes. An

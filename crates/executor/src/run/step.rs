@@ -31,6 +31,8 @@ pub struct RowSink<'a> {
     pub bind_names: &'a [String],
     pub bound_values: Option<Vec<Value>>,
     pub rows: Option<Vec<Vec<Value>>>,
+    /// Takes the place of `rows`.
+    pub spool: Option<crate::SharedRowSpool>,
     pub remaining_output_bytes: usize,
     pub digest: Option<ResultDigest>,
     /// Set for a query of a read token.
@@ -52,7 +54,9 @@ impl RowSink<'_> {
             check_limit("the size of the bound values", byte_count, self.remaining_bound_bytes)?;
             self.bound_values = Some(values.map(|value| value.to_value()).collect());
         }
-        if let Some(rows) = &mut self.rows {
+        if let Some(spool) = &self.spool {
+            spool.0.append_row(row.iter().map(|value| value.to_value()).collect())?;
+        } else if let Some(rows) = &mut self.rows {
             let byte_count = row.iter().map(|value| value.get_byte_count()).sum();
             charge_output_bytes(&mut self.remaining_output_bytes, byte_count)?;
             rows.push(row.iter().map(|value| value.to_value()).collect());

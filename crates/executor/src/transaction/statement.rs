@@ -53,7 +53,10 @@ impl Transaction {
         let is_token_query =
             self.read_token.is_some() && !self.is_write && prepared.is_verifiable_query();
         let token_arguments = is_token_query.then(|| arguments.to_values());
+        let spool = self.row_spool.clone().filter(|_| row_use == RowUse::Return);
+        spool.iter().try_for_each(|spool| spool.0.clear_rows())?;
         let sink = RowSink {
+            spool,
             bind_names: &statement.bind,
             bound_values: None,
             rows: (row_use == RowUse::Return).then(Vec::new),

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use lazypage_core::{
-    Error, ErrorKind, Result,
+    Error, ErrorKind, Result, bail, count_message_bytes,
     script::{Conflict, ConflictKind, Script},
 };
-use lazypage_executor::{RunMode, RunOptions, may_write};
+use lazypage_executor::{Execution, RunMode, RunOptions, Sandbox, may_write};
 use lazypage_replica::{WriteMode, derive_retry_id};
 
 use crate::{
@@ -20,6 +20,26 @@ fn is_expectation_failure(error: &Error) -> bool {
     let kind = error.conflict.as_ref().map(|conflict| conflict.kind);
     error.transaction_id.is_some()
         && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidTaken))
+}
+
+/// Fails if the server would refuse `script` for the size of its changes, even by force. The
+/// application still has its data then, and can split the write.
+pub(in crate::sql) fn check_server_limits(script: &Script, execution: &Execution) -> Result<()> {
+    let Some(changes) = &execution.changes else { return Ok(()) };
+    let byte_count = changes.count_stored_pages() as u64 * u64::from(u32::from(changes.get_page_size()));
+    let default_limits = Sandbox::default();
+    if byte_count <= default_limits.max_dirty_bytes {
+        return Ok(());
+    }
+    let limit = default_limits.extend_for_parameters(count_message_bytes(&script.to_wire())).max_dirty_bytes;
+    if byte_count > limit {
+        bail!(
+            LimitExceeded,
+            "the transaction changes {byte_count} bytes of pages, above the server's limit of \
+             {limit}; split it, or use strict mode"
+        );
+    }
+    Ok(())
 }
 
 /// Leaves the changes to `skipped_tables` to a later recording with all pages. That recording still
