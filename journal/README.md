@@ -38,6 +38,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [partial-writes](decisions/partial-writes.md): An offline write marks missing pages as unknown, so that its edit is still shown.
 - [assumed-keys](decisions/assumed-keys.md): A read checks the unique keys that such a write has assumed to be unused.
 - [stored-view](decisions/stored-view.md): The pages of queued writes are cached in a file, so a long outbox is not replayed.
+- [remote-sql](decisions/remote-sql.md): SQL without a replica takes the path of a native request, and a migration reserves its volume.
 - [resident-page-revalidation](decisions/resident-page-revalidation.md): A wake learns which of its pages are valid without the whole list of changes.
 - [import](decisions/import.md): An import reads a journal or a WAL itself, and never changes its source.
 

@@ -92,7 +92,9 @@ pub fn print_result(result: anyhow::Result<Report>, is_json: bool) -> ExitCode {
 
 /// A reader such as `head` may end before the output does.
 pub fn ignore_broken_pipe(result: std::io::Result<()>) -> std::io::Result<()> {
-    result.or_else(|error| if error.kind() == std::io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
+    result.or_else(
+        |error| if error.kind() == std::io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) },
+    )
 }
 
 pub fn print_report(report: &Report, is_json: bool) -> std::io::Result<()> {

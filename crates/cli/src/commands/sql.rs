@@ -19,7 +19,10 @@ use lazypage_executor::{may_write, split_statements};
 use serde_json::json;
 
 use super::{
-    shell::{self, input::{StatementBuffer, read_lines}},
+    shell::{
+        self,
+        input::{StatementBuffer, read_lines},
+    },
     sql_output::{SpooledRows, format_cell},
 };
 use crate::{

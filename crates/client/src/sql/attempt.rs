@@ -13,7 +13,11 @@ use lazypage_executor::{
 };
 use lazypage_replica::{OutboxEntry, WriteMode};
 
-use super::{ReadOptions, session::Session, write::checked::{check_server_limits, limit_expectations}};
+use super::{
+    ReadOptions,
+    session::Session,
+    write::checked::{check_server_limits, limit_expectations},
+};
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
     pending_write::Submission, view::View,

@@ -193,7 +193,8 @@ impl Replica {
             session.get_reader().accepts_rows = accepts_rows;
             session.get_reader().predicts_reads = self.engine.client.predicts_reads;
             let row_spool = self.settings.row_spool.clone();
-            let run_options = RunOptions { keep_earlier_rows: true, row_spool, ..create_read_options() };
+            let run_options =
+                RunOptions { keep_earlier_rows: true, row_spool, ..create_read_options() };
             let result = session.run_script(script, run_options);
             session.get_reader().detach_predictions();
             Ok::<_, crate::Error>((session, result))

@@ -26,12 +26,15 @@ fn is_expectation_failure(error: &Error) -> bool {
 /// application still has its data then, and can split the write.
 pub(in crate::sql) fn check_server_limits(script: &Script, execution: &Execution) -> Result<()> {
     let Some(changes) = &execution.changes else { return Ok(()) };
-    let byte_count = changes.count_stored_pages() as u64 * u64::from(u32::from(changes.get_page_size()));
+    let byte_count =
+        changes.count_stored_pages() as u64 * u64::from(u32::from(changes.get_page_size()));
     let default_limits = Sandbox::default();
     if byte_count <= default_limits.max_dirty_bytes {
         return Ok(());
     }
-    let limit = default_limits.extend_for_parameters(count_message_bytes(&script.to_wire())).max_dirty_bytes;
+    let limit = default_limits
+        .extend_for_parameters(count_message_bytes(&script.to_wire()))
+        .max_dirty_bytes;
     if byte_count > limit {
         bail!(
             LimitExceeded,
