@@ -69,20 +69,20 @@ impl FileStore {
         }
         let store = Self { directory, lock_file, directory_id, process_id: std::process::id() };
         if store.directory.join(DELETION_MARKER_NAME).exists() {
-            store.finish_deletion().map_err(add_path)?;
+            store.remove_files(&FILE_NAMES).map_err(add_path)?;
+            store.remove_files(&[DELETION_MARKER_NAME]).map_err(add_path)?;
         }
         Ok(store)
     }
 
-    fn finish_deletion(&self) -> io::Result<()> {
-        for name in FILE_NAMES {
+    /// Removes the files `names` that exist, durably.
+    fn remove_files(&self, names: &[&str]) -> io::Result<()> {
+        for name in names {
             match fs::remove_file(self.directory.join(name)) {
                 Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
             }
         }
-        sync_directory(&self.directory)?;
-        fs::remove_file(self.directory.join(DELETION_MARKER_NAME))?;
         sync_directory(&self.directory)
     }
 }
@@ -114,7 +114,7 @@ fn mark_directory(directory: &Path) -> Result<()> {
     if has_entry(MARKER_NAME) {
         return Ok(());
     }
-    if let Some(name) = foreign_name {
+    if let Some(name) = foreign_name.filter(|_| !has_entry(DELETION_MARKER_NAME)) {
         bail!(
             InvalidArgument,
             "a replica in {} would overwrite the existing file {name:?}; \
@@ -164,10 +164,10 @@ impl DeviceStore for FileStore {
         let delete = || {
             open_or_create(&self.directory.join(DELETION_MARKER_NAME))?;
             sync_directory(&self.directory)?;
-            self.finish_deletion()?;
-            [MARKER_NAME, LOCK_NAME]
-                .iter()
-                .try_for_each(|name| fs::remove_file(self.directory.join(name)))
+            self.remove_files(&FILE_NAMES)?;
+            // Once the lock file is gone, another process may create a new replica and its marker.
+            self.remove_files(&[MARKER_NAME, LOCK_NAME])?;
+            self.remove_files(&[DELETION_MARKER_NAME])
         };
         delete().map_err(|cause| describe_failure(&self.directory, cause))?;
         // The directory stays if it has files of the application.
