@@ -5,8 +5,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::{BackupOperation, SnapshotInfo};
-use crate::{LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional};
-use super::SnapshotInfo;
 use crate::{
     Error, LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional,
 };
@@ -134,7 +132,9 @@ pub enum ClusterOperation {
     ListRevokedDevices,
     Backup(BackupOperation),
     /// Replies with any number of `Devices`: those whose last sync is at least this long ago.
-    ListDevices { min_age_ms: u64 },
+    ListDevices {
+        min_age_ms: u64,
+    },
 }
 
 /// How a rebuild treats the objects of the lost cluster.
