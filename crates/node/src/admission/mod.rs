@@ -142,7 +142,7 @@ impl Admission {
         // All other writers wait for the holder of a reservation.
         let is_urgent = match operation {
             Operation::Exchange(exchange) => exchange.ticket.is_some(),
-            Operation::Fetch { .. } => false,
+            Operation::Fetch { .. } | Operation::Query(_) | Operation::Execute(_) => false,
             _ => return None,
         };
         let (key, kind) = (compute_volume_key(volume), classify_operation(operation));
@@ -184,7 +184,7 @@ fn compute_volume_key(volume: &VolumeRef) -> VolumeKey {
 fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
     let create_arrival = |key: &[u8]| {
         let (kind, key) = (classify_operation(operation), compute_checksum(key));
-        Some(Arrival { kind, key, predecessor_key: None })
+        Some(Arrival { kind, cost: 1, key, predecessor_key: None })
     };
     let exchange = match operation {
         Operation::Exchange(exchange) => exchange,
