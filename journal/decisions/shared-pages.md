@@ -65,8 +65,8 @@ before the node interrupts it.
 
 **Tests.** `cache/tables/tests.rs` generates histories with those events on three page sizes, and checks every page of every snapshot after each step.
 A second test reads while other threads commit and evict. The shard's model also reads shared memory, across flushes, compactions and faults.
-The tests fail without the end of a replaced version, the check of the sequence or that of the table id. They pass if an evicted page is withdrawn
-only after the unlock: that race is too narrow for them, so this rule rests on the argument above.
+The tests fail without the end of a replaced version, the check of the sequence or that of the table id. The threads never hit the interval between
+an eviction's unlock and the freeing of its pages. So the model has a step that suspends an eviction there, and it fails if the pages are withdrawn only when they are freed.
 
 ## Memory
 A worker kept 32 MiB, and a node had one for each thread, outside every setting. They now share `inline_sql_memory_bytes`.
@@ -95,7 +95,8 @@ That remainder has not been profiled on a quiet machine.
 
 ## What failed
 **Pipelining lost 13 to 15%.** The worker started the next queued script on another core, on the head plus the current write's pages. Meanwhile the node encoded
-and proposed that write. The early result was used only if the head and the options were then as assumed. It was correct, and it is not in the product.
+and proposed that write. The early result was used only if the head and the options were then as assumed. That build was never committed on main, and its code is lost.
+So its row above cannot be reproduced, and this paragraph is all that remains of its design.
 The likely cause is the table above: another core costs 50 µs per round trip and cold caches, and the overloaded leader has no idle core. That was not confirmed.
 The next design to try sends several queued scripts in one message to the pinned worker, which keeps their changes itself.
 

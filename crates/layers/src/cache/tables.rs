@@ -101,10 +101,19 @@ impl TableBudget {
     fn evict_slots(&self, byte_limit: u64) {
         while self.byte_count.load(Relaxed) > byte_limit {
             let Some(table) = self.eviction_queue.lock().pop_front() else { return };
-            if table.upgrade().is_some_and(|table| table.evict_unreferenced_slots()) {
-                self.eviction_queue.lock().push_back(table);
-            }
+            drop(self.evict_from_table(table));
         }
+    }
+
+    /// Runs an eviction pass on `table`, which has left the queue. Returns the evicted slots, so that
+    /// their pages are freed without a lock.
+    fn evict_from_table(&self, table: Weak<PageTable>) -> Vec<Slot> {
+        let (evicted, has_slots) =
+            table.upgrade().map(|table| table.evict_unreferenced_slots()).unwrap_or_default();
+        if has_slots {
+            self.eviction_queue.lock().push_back(table);
+        }
+        evicted
     }
 }
 
@@ -307,8 +316,8 @@ impl PageTable {
         counts.filter(|(_, count)| *count >= min_count).collect()
     }
 
-    /// Returns whether slots remain. Otherwise the table has left the eviction queue.
-    fn evict_unreferenced_slots(&self) -> bool {
+    /// Returns the evicted slots, and whether any remain. Otherwise the table has left the eviction queue.
+    fn evict_unreferenced_slots(&self) -> (Vec<Slot>, bool) {
         let mut state = self.state.lock();
         let is_unreferenced = |_: &_, slot: &mut Slot| !std::mem::take(&mut slot.is_referenced);
         let evicted: Vec<_> = state.slots.extract_if(is_unreferenced).map(|it| it.1).collect();
@@ -320,9 +329,7 @@ impl PageTable {
         if slot_count == 0 {
             (state.proposed, state.is_in_eviction_queue) = Default::default();
         }
-        // The pages are freed without the lock.
-        drop(state);
-        slot_count > 0
+        (evicted, slot_count > 0)
     }
 }
 

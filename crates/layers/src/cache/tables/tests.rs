@@ -107,6 +107,9 @@ enum Step {
     /// A new volume, whose LSNs start again.
     Recreate,
     StorePrivatePage,
+    /// An eviction pass whose thread is suspended before it has freed the evicted pages.
+    BeginEviction,
+    FinishEvictions,
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
@@ -118,6 +121,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
         1 => Just(Step::Close),
         2 => Just(Step::Recreate),
         1 => Just(Step::StorePrivatePage),
+        6 => Just(Step::BeginEviction),
+        1 => Just(Step::FinishEvictions),
     ]
 }
 
@@ -131,7 +136,7 @@ proptest! {
         let budget = create_budget(table_bytes);
         let frames = open_frames(&budget);
         let mut models = PAGE_SIZES.map(|page_size| Model::new(&budget, page_size));
-        let mut private_pages = Vec::new();
+        let (mut private_pages, mut evicted_slots) = (Vec::new(), Vec::new());
         for (step, model_index, index) in steps {
             let model = &mut models[model_index];
             let wrong_page = build_page(model.page_size, 0, index, 0).bytes;
@@ -146,6 +151,11 @@ proptest! {
                 }
                 Step::Recreate => *model = Model::new(&budget, model.page_size),
                 Step::StorePrivatePage => private_pages.extend(budget.arena.store_private_page(&wrong_page)),
+                Step::BeginEviction => {
+                    let table = budget.eviction_queue.lock().pop_front();
+                    evicted_slots.extend(table.map(|table| budget.evict_from_table(table)));
+                }
+                Step::FinishEvictions => evicted_slots.clear(),
                 _ if model.is_closed => {}
                 Step::OwnCommit => {
                     let lsn = model.push_commit(&[index]);
@@ -180,7 +190,7 @@ proptest! {
             }
             prop_assert!(budget.byte_count.load(Relaxed) <= table_bytes);
         }
-        drop((models, private_pages));
+        drop((models, private_pages, evicted_slots));
         prop_assert_eq!(budget.byte_count.load(Relaxed), 0);
         let arena = budget.arena.clone();
         drop(budget);
