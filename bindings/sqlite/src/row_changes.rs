@@ -29,11 +29,12 @@ mod unique_values;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{Derivation, KeyList, Settings};
-use lazypage_core::{Result, bail};
+use lazypage_core::{PageSet, Result, bail};
 use lazypage_sqlite_format::diff::{Comparison, Record, TransactionPages, TreeChanges};
 
 use self::causes::{TriggerWrites, find_causes};
@@ -62,6 +63,8 @@ pub struct Commit<'a> {
     /// A transaction on its base, which `replica` reads too.
     pub base: &'a RefCell<PageTransaction>,
     pub schema: &'a Schema,
+    /// Includes every page that its connection has read.
+    pub read_pages: &'a PageSet,
     /// The name of the volume in its connection.
     pub schema_name: String,
     pub log: &'a TransactionLog,
@@ -126,17 +129,16 @@ pub struct ChangedRecords {
 
 impl ChangedRecords {
     /// Compares `pages` with their base, which is what `replica` reads.
-    pub fn find(replica: &Replica, pages: TransactionPages<'_>) -> Result<(Schema, Self)> {
+    pub fn find(replica: &Replica, pages: TransactionPages<'_>) -> Result<(Arc<Schema>, Self)> {
         const SCHEMA_MESSAGE: &str = "it changes the schema or the database header";
         if pages.base_page_count == 0 {
             bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
-        let read_pages = pages.read_pages;
         let mut comparison = Comparison::new(pages)?;
         if comparison.has_changed_schema {
             bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
-        let schema = Schema::read(replica, read_pages)?;
+        let schema = Schema::read(replica)?;
         let index_roots = Vec::from_iter(schema.indexes.iter().map(|index| index.root));
         let all_changes = comparison.compare_trees(&schema.table_roots, &index_roots)?;
         Ok((schema, Self { all_changes }))

@@ -119,6 +119,9 @@ impl<'a> Comparison<'a> {
         index_roots: &[PageNumber],
     ) -> Result<Vec<TreeComparison>> {
         for &root in index_roots {
+            if !self.is_accessed(root) {
+                continue;
+            }
             self.list_tree_pages(root, Version::Old)?;
             self.list_tree_pages(root, Version::New)?;
         }
@@ -126,6 +129,9 @@ impl<'a> Comparison<'a> {
     }
 
     fn compare_tree(&mut self, root: u32) -> Result<TreeComparison> {
+        if !self.is_accessed(root) {
+            return Ok(TreeComparison::default());
+        }
         let old_pages = self.list_tree_pages(root, Version::Old)?;
         let new_pages = self.list_tree_pages(root, Version::New)?;
         let clean_pages = (&old_pages.0 & &new_pages.0) - &self.pages.dirty_indexes.0;

@@ -5,6 +5,7 @@
 //! foreign keys that are added later. `orphans.rs` checks the rows that it writes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail, error};
@@ -47,8 +48,11 @@ pub struct ForeignKey {
     pub parent: KeyColumns,
 }
 
-pub fn read_foreign_keys(replica: &Replica) -> Result<Vec<ForeignKey>> {
-    let rows = replica.query_catalog(FOREIGN_KEYS_SQL, &[])?;
+pub fn read_foreign_keys(replica: &Replica) -> Result<Arc<Vec<ForeignKey>>> {
+    replica.parse_catalog(FOREIGN_KEYS_SQL, &[], parse_foreign_keys)
+}
+
+fn parse_foreign_keys(rows: Vec<Vec<Value>>) -> Result<Vec<ForeignKey>> {
     let parse_key = |rows: &[Vec<Value>]| {
         let list_texts = |index: usize| {
             let get_text = |row: &Vec<Value>| match &row[index] {

@@ -193,8 +193,8 @@ impl<'a> Reads<'a> {
         self.add_unexplained_accesses(&accesses, &Names::default());
         // A virtual table can answer from what it has read in an earlier transaction.
         let mut names = Names::default();
-        let owners =
-            schema.accessed_table_names.iter().filter_map(|name| schema.find_virtual_table(name));
+        let tables = schema.iterate_accessed_trees(self.commit.read_pages).map(|(name, _)| name);
+        let owners = tables.filter_map(|name| schema.find_virtual_table(name));
         owners.for_each(|name| names.add_name(name));
         for (name, _) in schema.iterate_accessed_trees(&accesses.read_pages) {
             names.add_name(name);

@@ -11,6 +11,7 @@ mod reads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use lazypage_client::{Replica, Script, Statement, Value};
 use lazypage_core::script::{DerivedKind, Expectation, RowChange, RowChangeKind, TokenQuery};
@@ -32,7 +33,7 @@ type Row = (String, i64);
 pub struct Renumbering<'a> {
     replica: &'a Replica,
     is_forced: bool,
-    foreign_keys: Vec<ForeignKey>,
+    foreign_keys: Arc<Vec<ForeignKey>>,
     /// By name in lowercase.
     tables: BTreeMap<String, Table>,
     /// The rows that the writes so far have deleted or inserted. No other device has taken these.

@@ -1,5 +1,7 @@
 //! The objects of a volume.
 
+use std::sync::Arc;
+
 use lazypage_client::{Replica, Value};
 use lazypage_core::{PageSet, Result, bail};
 
@@ -35,15 +37,16 @@ pub struct Schema {
     /// The table and the SQL of each trigger.
     pub triggers: Vec<(String, String)>,
     pub trigger_names: Vec<String>,
-    /// The application's tables that the connection may have read.
-    pub accessed_table_names: Vec<String>,
 }
 
 impl Schema {
-    /// `read_pages` includes every page that the connection has read.
-    pub fn read(replica: &Replica, read_pages: &PageSet) -> Result<Self> {
+    pub fn read(replica: &Replica) -> Result<Arc<Self>> {
+        replica.parse_catalog(SCHEMA_SQL, &[], Self::parse)
+    }
+
+    fn parse(rows: Vec<Vec<Value>>) -> Result<Self> {
         let mut schema = Self::default();
-        for row in replica.query_catalog(SCHEMA_SQL, &[])? {
+        for row in rows {
             let [Value::Text(kind), Value::Text(name), root, sql, own_name] = &row[..] else {
                 bail!(Corrupt, "sqlite_schema has the malformed row {row:?}");
             };
@@ -53,12 +56,6 @@ impl Schema {
                 _ => String::new(),
             };
             // `name` is that of the table, also for an index.
-            if let Value::Integer(root @ 1..) = root
-                && read_pages.contains((root - 1) as u32)
-                && !name.starts_with("sqlite_")
-            {
-                schema.accessed_table_names.push(name.clone());
-            }
             match (&**kind, root) {
                 ("view", _) => schema.views.push((name.clone(), sql)),
                 ("trigger", _) => {

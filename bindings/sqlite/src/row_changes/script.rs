@@ -106,7 +106,7 @@ pub fn build_script(
     let has_hidden_change =
         unobserved_count > all_deltas.iter().map(|it| it.unobserved_count).sum();
     let checks_keys = commit.enforces_foreign_keys && !tables.is_empty();
-    let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Vec::new() };
+    let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Default::default() };
     let (guard, has_trigger) = build_trigger_guard(replica, &change_kinds)?;
     let has_trigger = has_trigger && causes.is_none();
     if causes.is_some() {
@@ -215,7 +215,7 @@ pub fn build_script(
             let kind = if is_assigned { DerivedKind::AssignedRowid } else { DerivedKind::Ordinary };
             add_write(table.build_insert(new), new, INSERT_RANK, kind);
         }
-        for foreign_key in &foreign_keys {
+        for foreign_key in foreign_keys.iter() {
             guards.extend(foreign_key.build_guards(table, changes)?);
             guards.extend(written_rows.build_child_guards(
                 replica,

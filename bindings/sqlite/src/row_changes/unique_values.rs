@@ -59,7 +59,8 @@ pub fn build_temporary_records(
 ) -> Result<Vec<Record>> {
     let key_names = commit.load_target(&table.name)?.unique_keys.concat();
     let is_stored = |name: &str| table.columns.iter().any(|it| it.name.eq_ignore_ascii_case(name));
-    let mut foreign_keys = read_foreign_keys(commit.replica)?;
+    let all_foreign_keys = read_foreign_keys(commit.replica)?;
+    let mut foreign_keys = Vec::from_iter(all_foreign_keys.iter());
     foreign_keys.retain(|key| key.parent.table.eq_ignore_ascii_case(&table.name));
     let mut records = Vec::from_iter(rows.iter().map(|row| row.old.clone()));
     for column in table.columns.iter().filter(|column| !column.is_in_primary_key) {

@@ -1,6 +1,6 @@
 //! Remembers the results of queries about the schema, for as long as its pages are the same.
 
-use std::sync::Arc;
+use std::{any::Any, sync::Arc};
 
 use lazypage_core::{Result, script::Value};
 use lazypage_executor::{RunOptions, SchemaKey};
@@ -23,13 +23,25 @@ pub(super) struct CatalogCache {
 struct CachedResult {
     sql: String,
     parameters: Vec<Value>,
-    rows: Vec<Vec<Value>>,
+    value: Arc<dyn Any + Send + Sync>,
 }
 
 impl Replica {
     /// Returns the rows of the query `sql`, which must depend only on the schema and on `parameters`. It
     /// runs once for each schema.
     pub fn query_catalog(&self, sql: &str, parameters: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.parse_catalog(sql, parameters, Ok).map(Arc::unwrap_or_clone)
+    }
+
+    /// Like [`Self::query_catalog`], and keeps the result of `parse_rows` instead of the rows. Each
+    /// type `T` must have only one `parse_rows` for `sql`.
+    #[doc(hidden)]
+    pub fn parse_catalog<T: Any + Send + Sync>(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        parse_rows: fn(Vec<Vec<Value>>) -> Result<T>,
+    ) -> Result<Arc<T>> {
         let mut session = self.open_read_session(ReadOptions::default())?;
         let (view_version, cache) = (session.get_view().version, &self.engine.connections.catalog);
         let find_key =
@@ -50,18 +62,20 @@ impl Replica {
             (cache.view_version, cache.schema_key) = (view_version, schema_key);
             let is_match =
                 |result: &&CachedResult| result.sql == sql && result.parameters == parameters;
-            if let Some(result) = cache.results.iter().find(is_match) {
-                return Ok(result.rows.clone());
+            let mut results = cache.results.iter().filter(is_match);
+            if let Some(value) = results.find_map(|result| result.value.clone().downcast().ok()) {
+                return Ok(value);
             }
         }
         let script = self.pin_script_environment(&parse_script(sql, parameters));
         let options = RunOptions { deny_writes: true, ..RunOptions::default() };
-        let rows = session.run_script(&Arc::new(script), options)?.rows.rows;
+        let value =
+            Arc::new(parse_rows(session.run_script(&Arc::new(script), options)?.rows.rows)?);
         let mut cache = cache.lock();
         if cache.schema_key == schema_key {
             let (sql, parameters) = (sql.to_owned(), parameters.to_vec());
-            cache.results.push(CachedResult { sql, parameters, rows: rows.clone() });
+            cache.results.push(CachedResult { sql, parameters, value: value.clone() });
         }
-        Ok(rows)
+        Ok(value)
     }
 }

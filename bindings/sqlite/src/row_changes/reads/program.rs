@@ -145,7 +145,7 @@ impl<'a> Program<'a> {
 /// The programs of one transaction, by their SQL.
 pub struct Programs<'a> {
     commit: &'a Commit<'a>,
-    foreign_keys: Vec<ForeignKey>,
+    foreign_keys: Arc<Vec<ForeignKey>>,
     programs: BTreeMap<Arc<str>, Rc<Program<'a>>>,
 }
 
