@@ -24,11 +24,13 @@ pub fn get_heap_growth() -> isize {
 
 #[inline]
 fn count_growth(byte_count: isize) {
-    if IS_COUNTED.load(Relaxed)
-        && USED_BYTES.fetch_add(byte_count, Relaxed).saturating_add(byte_count)
-            > MAX_USED_BYTES.load(Relaxed)
-    {
-        std::process::abort();
+    if IS_COUNTED.load(Relaxed) {
+        // A worker allocates on one thread at a time, so this needs no locked instruction.
+        let used_bytes = USED_BYTES.load(Relaxed).saturating_add(byte_count);
+        USED_BYTES.store(used_bytes, Relaxed);
+        if used_bytes > MAX_USED_BYTES.load(Relaxed) {
+            std::process::abort();
+        }
     }
 }
 

@@ -12,7 +12,9 @@ use super::{
     inline_pool::SlotLease,
     inline_worker::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
-    protocol::{InlineJob, NodeMessage, WorkerEvent, WorkerMessage},
+    protocol::{
+        InlineJob, NodeMessage, WorkerEvent, WorkerMessage, encode_message, encode_short_message,
+    },
     shared_pages::SharedOverlay,
     source::{Pages, SharedPages},
 };
@@ -141,14 +143,8 @@ impl InlineRunner {
         let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
         (self.cpu_time, self.repeated_read_count, self.repeated_pages) = Default::default();
         self.has_loaded_tables = false;
-        if lazypage_core::count_message_bytes(script) > MAX_VALUE_BYTES {
-            return Err(Interruption::LimitReached);
-        }
-        metrics::counter!("lazypage_inline_scripts_total").increment(1);
         let shared_pages = {
             let pages = self.pages.0.lock();
-            // Without the first page, the worker would open a connection in vain.
-            pages.find_page(0)?;
             self.shared_overlay.create_lookup(&pages)
         };
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
@@ -170,15 +166,26 @@ impl InlineRunner {
             connection_id,
             max_retained_bytes: pool.max_retained_bytes,
         };
-        self.serve_job(lease, worker, NodeMessage::RunInline(Box::new(job)))
+        let message = NodeMessage::RunInline(Box::new(job));
+        let message = encode_short_message(&message).or_else(|| {
+            let is_allowed = lazypage_core::count_message_bytes(script) <= MAX_VALUE_BYTES;
+            is_allowed.then(|| encode_message(&message).ok())?
+        });
+        let Some(message) = message else {
+            self.connection = None;
+            lease.release_worker(worker);
+            return Err(Interruption::LimitReached);
+        };
+        metrics::counter!("lazypage_inline_scripts_total").increment(1);
+        self.serve_job(lease, worker, message)
     }
 
-    /// Sends `message`, and then pages until the script ends.
+    /// Sends the encoded `message`, and then pages until the script ends.
     fn serve_job(
         &mut self,
         lease: SlotLease<'_>,
         mut worker: InlineWorker,
-        mut message: NodeMessage<'_>,
+        mut message: Vec<u8>,
     ) -> Result<ScriptResult, Interruption> {
         let mut pages = self.pages.0.lock();
         let page_size = pages.view.get_info().page_size.as_usize();
@@ -240,7 +247,7 @@ impl InlineRunner {
             }
             sent_indexes.insert_range(index..index + batch.len() as u32);
             read_ahead.record_batch(index, batch.len());
-            message = NodeMessage::Pages(batch);
+            message = encode_message(&NodeMessage::Pages(batch))?;
         };
         lease.release_worker(worker);
         pages.view.confirm_shared_reads(&shared_indexes)?;

@@ -16,9 +16,7 @@ use tokio::process::Child;
 
 use super::{
     pipes::NodePipes,
-    protocol::{
-        NodeMessage, READ_BUFFER_BYTES, WorkerMessage, decode_message, encode_message, read_body,
-    },
+    protocol::{READ_BUFFER_BYTES, WorkerMessage, read_message},
     worker::{describe_start_failure, is_simulated, start_process},
     worker_process::INLINE_ARGUMENT,
 };
@@ -105,12 +103,12 @@ impl InlineWorker {
         }
     }
 
-    /// Sends `message`, and blocks until the reply. After `None`, the worker must be dropped.
-    pub fn exchange_message(&mut self, message: &NodeMessage<'_>) -> Option<WorkerMessage> {
+    /// Sends the encoded `message`, and blocks until the reply. After `None`, the worker must be dropped.
+    pub fn exchange_message(&mut self, message: &[u8]) -> Option<WorkerMessage> {
         #[cfg(target_os = "linux")]
         self.move_to_current_processor();
-        self.pipes.get_mut().write_all(&encode_message(message).ok()?).ok()?;
-        decode_message(&read_body(&mut self.pipes, MAX_REPLY_BYTES).ok()?).ok()
+        self.pipes.get_mut().write_all(message).ok()?;
+        read_message(&mut self.pipes, MAX_REPLY_BYTES).ok()
     }
 
     /// After a failed exchange, returns whether a signal that no script can cause has ended the process.
@@ -149,7 +147,7 @@ mod tests {
                 .spawn()
                 .unwrap();
             let mut worker = InlineWorker::new(process, pipes);
-            assert!(worker.exchange_message(&NodeMessage::ReadMorePages).is_none());
+            assert!(worker.exchange_message(&[0]).is_none());
             assert_eq!(worker.was_killed(), expected, "{signal}");
         }
     }

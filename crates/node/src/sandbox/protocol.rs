@@ -2,7 +2,11 @@
 //!
 //! Each is a 32-bit length and a postcard value. The two sides take turns, and the node starts.
 
-use std::{borrow::Cow, io::Read, time::Duration};
+use std::{
+    borrow::Cow,
+    io::{BufRead, Read},
+    time::Duration,
+};
 
 use lazypage_core::{
     CompressedPage, PageIndex, PageSize, Result, VolumeId, error,
@@ -95,13 +99,72 @@ pub enum WorkerEvent {
     MorePages(Result<PageList>),
 }
 
+/// Appends to a vector, and fails instead of reallocating it.
+struct FixedCapacity(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for FixedCapacity {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() > self.0.capacity() - self.0.len() {
+            return Err(postcard::Error::SerializeBufferFull);
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
+}
+
+/// Fails if `message` and its length take more than `max_bytes`.
+fn encode_within(message: &impl Serialize, max_bytes: usize) -> postcard::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(max_bytes);
+    bytes.extend([0; LENGTH_BYTES]);
+    let mut bytes = postcard::serialize_with_flavor(message, FixedCapacity(bytes))?;
+    let length = u32::try_from(bytes.len() - LENGTH_BYTES);
+    let length = length.map_err(|_| postcard::Error::SerializeBufferFull)?;
+    bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    Ok(bytes)
+}
+
+/// Encodes `message` in one pass, unless it exceeds [`READ_BUFFER_BYTES`].
+pub fn encode_short_message(message: &impl Serialize) -> Option<Vec<u8>> {
+    encode_within(message, READ_BUFFER_BYTES).ok()
+}
+
+/// A long message is measured first, so that its buffer has no unused capacity.
 pub fn encode_message(message: &impl Serialize) -> Result<Vec<u8>> {
-    let describe =
-        |cause: &dyn std::fmt::Display| error!(Internal, "cannot encode a worker message: {cause}");
-    let length = postcard::experimental::serialized_size(message).map_err(|it| describe(&it))?;
-    let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
-    bytes.extend(u32::try_from(length).map_err(|it| describe(&it))?.to_le_bytes());
-    postcard::to_extend(message, bytes).map_err(|it| describe(&it))
+    encode_within(message, READ_BUFFER_BYTES)
+        .or_else(|_| {
+            encode_within(message, LENGTH_BYTES + postcard::experimental::serialized_size(message)?)
+        })
+        .map_err(|cause| error!(Internal, "cannot encode a worker message: {cause}"))
+}
+
+/// Blocks until a message has arrived. One that has arrived at once is decoded in `reader`'s buffer.
+pub fn read_message<T: DeserializeOwned>(reader: &mut impl BufRead, max_bytes: usize) -> Result<T> {
+    // `read_body` repeats an interrupted read, and reports the end of the input.
+    let buffered = match reader.fill_buf() {
+        Err(error) if error.kind() == std::io::ErrorKind::Interrupted => &[],
+        result => result?,
+    };
+    if let Some((length, rest)) = buffered.split_first_chunk()
+        && let Some(body) = rest.get(..u32::from_le_bytes(*length) as usize)
+        && body.len() <= max_bytes
+    {
+        let (message, byte_count) = (decode_message(body), LENGTH_BYTES + body.len());
+        reader.consume(byte_count);
+        return message;
+    }
+    decode_message(&read_body(reader, max_bytes)?)
 }
 
 /// Blocks until a message has arrived, and returns it without its length.
@@ -123,4 +186,29 @@ pub fn allocate_body(length: u32, max_bytes: usize) -> std::io::Result<Vec<u8>> 
 pub fn decode_message<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     postcard::from_bytes(body)
         .map_err(|cause| error!(Internal, "cannot decode a worker message: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::BufReader;
+
+    use super::*;
+
+    #[test]
+    fn messages_around_the_size_of_the_buffer_round_trip() {
+        let lengths = [0, 100].into_iter().chain(READ_BUFFER_BYTES - 12..READ_BUFFER_BYTES + 4);
+        let messages = Vec::from_iter(lengths.map(|length| "m".repeat(length)));
+        let encoded = Vec::from_iter(messages.iter().map(|text| encode_message(text).unwrap()));
+        for (message, bytes) in messages.iter().zip(&encoded) {
+            let expected = Some(bytes).filter(|bytes| bytes.len() <= READ_BUFFER_BYTES);
+            assert_eq!(encode_short_message(message).as_ref(), expected);
+        }
+        let input = encoded.concat();
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, &input[..]);
+        for message in &messages {
+            assert_eq!(read_message::<String>(&mut reader, usize::MAX).unwrap(), *message);
+        }
+        assert!(read_message::<String>(&mut reader, usize::MAX).is_err());
+        assert!(read_message::<String>(&mut &encoded[1][..], 99).is_err());
+    }
 }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 use super::{
     protocol::{
-        Job, NodeMessage, READ_BUFFER_BYTES, WorkerEvent, WorkerMessage, decode_message,
-        encode_message, read_body,
+        Job, NodeMessage, READ_BUFFER_BYTES, WorkerEvent, WorkerMessage, encode_message,
+        read_message,
     },
     shared_pages::SharedLookup,
     worker_process::replace_cpu_timer,
@@ -55,7 +55,7 @@ impl Channel {
     }
 
     pub fn receive_message(&mut self) -> Result<NodeMessage<'static>> {
-        decode_message(&read_body(&mut self.reader, usize::MAX)?)
+        read_message(&mut self.reader, usize::MAX)
     }
 }
 
