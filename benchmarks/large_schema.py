@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 """Prints the CPU time of a one-row commit through the SQLite extension, on 5 and on 1,000 tables.
 
-Run it from the project's root after `cargo build --release`. It needs Linux, and a Python whose `sqlite3` can load extensions.
-Each table has 12 columns,
-a foreign key and two indexes.
+Run it from the project's root after `cargo build --release`. It needs Linux, and a Python whose
+`sqlite3` can load extensions. Each table has 12 columns, a foreign key and two indexes.
 """
 
 import argparse

@@ -27,13 +27,12 @@ const FOREIGN_KEYS_SQL: &str = r#"
 /// of the join keeps SQLite from checking any other table. The definition of a child contains its own
 /// name and those of its parents, unless a name has a quote, which it may double.
 const NEW_KEY_GUARD_SQL: &str = r#"SELECT 1 WHERE NOT EXISTS (
-    SELECT 1 FROM sqlite_schema AS child CROSS JOIN pragma_foreign_key_list(child.name) AS list
+    SELECT 1 FROM json_each(?1) AS changed CROSS JOIN sqlite_schema AS child
+        CROSS JOIN pragma_foreign_key_list(child.name) AS list
         CROSS JOIN pragma_foreign_key_check(child.name) AS violation
     WHERE child.type = 'table' AND violation.fkid = list.id
-        AND EXISTS (SELECT 1 FROM json_each(?1)
-            WHERE instr(lower(child.sql), lower(value)) OR value GLOB '*["''`]*')
-        AND (child.name COLLATE NOCASE IN (SELECT value FROM json_each(?1))
-            OR list."table" COLLATE NOCASE IN (SELECT value FROM json_each(?1)))
+        AND (instr(lower(child.sql), lower(changed.value)) OR changed.value GLOB '*["''`]*')
+        AND changed.value COLLATE NOCASE IN (child.name, list."table")
         AND (child.name, list."table", list."from")
             NOT IN (SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?2)))"#;
 
@@ -202,6 +201,9 @@ impl ForeignKey {
         let TreeChanges { old_records, new_records } = changes;
         let gained_values = self.child.list_surplus_values(table, new_records, old_records)?;
         let lost_values = self.parent.list_surplus_values(table, old_records, new_records)?;
+        if gained_values.is_empty() && lost_values.is_empty() {
+            return Ok(Vec::new());
+        }
         let (parent, child) = (self.parent.format_search(), self.child.format_search());
         let condition = format!("{parent} OR NOT {child}");
         let build_guard = |parameters| build_orphan_guard(&condition, parameters);
