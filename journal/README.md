@@ -111,6 +111,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 ## Storage
 
 - [periodic-snapshots](decisions/periodic-snapshots.md): A snapshot of each minute and hour costs two bytes of state.
+- [change-feed](decisions/change-feed.md): A node compares b-trees when the feed is read, and the client names the columns.
 - [forks](decisions/forks.md): A fork lives on its parent's shard, to which its name is delegated.
 - [shard-log-and-checkpoints](decisions/shard-log-and-checkpoints.md): A checkpoint captures a shard by copy on write.
 - [layer-deltas](decisions/layer-deltas.md): Layers store old page versions as reverse chains of deltas.

@@ -19,6 +19,7 @@ macro_rules! implement_repr {
 mod conflicts;
 mod connection;
 mod convert;
+mod feed;
 mod handle;
 mod history;
 mod replica;
@@ -39,6 +40,7 @@ use crate::{
     convert::{
         ReadTokens, build_script, build_write_options, convert_error, parse_seconds, run_blocking,
     },
+    feed::{Consumer, VolumeFeed},
     history::Commit,
     replica::Replica,
     results::{QueryResult, WriteResult},
@@ -189,6 +191,30 @@ impl Client {
         })
     }
 
+    fn open_feed(&self, py: Python<'_>, volume: &str, since: u64) -> PyResult<VolumeFeed> {
+        run_blocking(py, || self.0.get_admin().open_feed(volume, since).map(VolumeFeed::new))
+    }
+
+    #[pyo3(signature = (name, *, retention=None))]
+    fn create_consumer(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        retention: Option<Duration>,
+    ) -> PyResult<()> {
+        let retention =
+            retention.unwrap_or(lazypage_client::admin::feed::DEFAULT_CONSUMER_RETENTION);
+        run_blocking(py, || self.0.get_admin().create_consumer(name, retention))
+    }
+
+    fn delete_consumer(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        run_blocking(py, || self.0.get_admin().delete_consumer(name))
+    }
+
+    fn open_consumer(&self, name: &str) -> Consumer {
+        Consumer::new(self.0.get_admin().open_consumer(name))
+    }
+
     #[pyo3(signature = (volume, retention))]
     fn set_retention(
         &self,
@@ -213,6 +239,7 @@ mod _native {
         conflicts::{ColumnConflict, RowConflict, WriteConflict},
         connection::{Connection, StatementResult},
         convert::Statement,
+        feed::{Consumer, FeedCommit, RowChange, SchemaChange, VolumeFeed},
         get_sqlite_version,
         history::Commit,
         replica::{Replica, Subscription, Transaction},

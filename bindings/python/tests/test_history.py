@@ -34,9 +34,33 @@ def test_fork_changes_independently(
     create_volume: Callable[[str], str], read_committed_rows: ReadRows
 ) -> None:
     client, volume = lazypage.Client(), create_volume(SCHEMA)
-    assert client.fork_volume(volume, fork := f"{volume}-staging") == 1
+    fork = f"{volume}-staging"
+    assert client.fork_volume(volume, fork) == 1
     with client.open_replica(fork, "tester") as replica:
         replica.sync()
         replica.execute("UPDATE job SET state = 'done'")
     assert read_committed_rows(volume, "SELECT * FROM job") == [(1, "open")]
     assert read_committed_rows(fork, "SELECT * FROM job") == [(1, "done")]
+
+
+def test_feed_lists_rows_and_schema_changes(create_volume: Callable[[str], str]) -> None:
+    client, volume = lazypage.Client(), create_volume(SCHEMA)
+    client.create_consumer(volume, retention=timedelta(hours=1))
+    with lazypage.connect(volume, "office") as connection:
+        connection.create_collation("reversed", lambda left, right: (left < right) - (left > right))
+        connection.execute("ALTER TABLE job ADD photo DEFAULT x'01' COLLATE reversed")
+        connection.commit()
+        connection.execute("UPDATE job SET state = 'done'")
+    connection.close()
+    migration, update = client.open_feed(volume, since=1).read_commits()
+    assert (migration.events, migration.schema_changes[0].new_name) == (["schema"], "job")
+    (change,) = update.changes
+    assert (change.table, change.operation, change.key) == ("job", "update", {"id": 1})
+    assert change.old == {"id": 1, "state": "open", "photo": b"\x01"}
+
+    consumer = client.open_consumer(volume)
+    for expected_lsns in [2, 3], []:
+        commits = consumer.read_commits()
+        assert [commit.lsn for commit in commits if commit.volume == volume] == expected_lsns
+        consumer.acknowledge_commits(commits)
+    client.delete_consumer(volume)

@@ -4,6 +4,7 @@ mod backup;
 mod cluster;
 mod credentials;
 mod demo;
+mod feed;
 mod local_cluster;
 mod outbox;
 mod page;
@@ -82,6 +83,9 @@ pub enum Command {
     Page(page::PageCommand),
     /// List the pages that were written between two snapshots
     Changes(page::ChangesArguments),
+    /// Read the rows that each commit has changed
+    #[command(subcommand)]
+    Feed(feed::FeedCommand),
     /// Create access tokens
     #[command(subcommand)]
     Token(credentials::TokenCommand),
@@ -137,6 +141,7 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
         Command::Changes(arguments) => {
             page::run_changes_command(&global.connect_admin()?, arguments)
         }
+        Command::Feed(command) => feed::run_feed_command(&global.connect_admin()?, command),
         Command::Token(command) => credentials::run_token_command(global, command),
         Command::Device(command) => volume::run_device_command(&global.connect_admin()?, command),
         Command::Keys { command, key_dir } => credentials::run_keys_command(&key_dir, command),

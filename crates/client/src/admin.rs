@@ -4,6 +4,8 @@
 
 mod backup;
 mod export;
+#[cfg(feature = "feed")]
+pub mod feed;
 mod history;
 mod import;
 #[cfg(feature = "sql")]

@@ -1,5 +1,6 @@
 //! Lookups in the commit log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazypage_core::wire::CommitInfo;
@@ -60,6 +61,37 @@ impl LayerStore {
             _ => None,
         };
         self.scan_records(layers.collect(), has_lsn, select, limit).await
+    }
+
+    /// Returns the commits in (`since`, `until`] with their page counts, ascending. Those below the
+    /// record floor may be missing.
+    pub async fn list_commit_records(
+        &self,
+        manifest: &Manifest,
+        since: Lsn,
+        until: Lsn,
+    ) -> Result<Vec<(OutcomeRecord, u32)>> {
+        let layers = iter_record_layers(manifest)
+            .filter(|layer| layer.last_lsn > since && layer.first_lsn <= until);
+        let has_lsn = |entry: &RecordBlockEntry| entry.last_lsn > since && entry.first_lsn <= until;
+        let select = |record: &Record| {
+            (since + 1..=until).contains(&record.get_lsn()).then(|| record.clone())
+        };
+        let (mut outcomes, mut page_counts) = (Vec::new(), BTreeMap::new());
+        for record in self.scan_records(layers.collect(), has_lsn, select, usize::MAX).await? {
+            match record {
+                Record::Commit(commit) => _ = page_counts.insert(commit.lsn, commit.page_count),
+                Record::Outcome(outcome)
+                    if matches!(outcome.outcome, Outcome::Committed { .. }) =>
+                {
+                    outcomes.push(outcome);
+                }
+                Record::Outcome(_) => {}
+            }
+        }
+        let add_page_count =
+            |record: OutcomeRecord| page_counts.get(&record.lsn).map(|count| (record, *count));
+        Ok(outcomes.into_iter().rev().filter_map(add_page_count).collect())
     }
 
     /// Applies `select` to the records of the blocks that pass `is_candidate`, newest first, until

@@ -115,6 +115,7 @@ impl Node {
             inline_pool,
             layer_store,
             restore_source,
+            feed_schemas: Default::default(),
             request_tracker: Arc::default(),
         })
     }

@@ -40,7 +40,9 @@ pub async fn find_other_shard(
     shard: &Shard,
     request: &Request,
 ) -> Result<Option<u32>> {
-    use VolumeAdminOperation::{Create, Delete, ListDeleted, ListForks, Purge, Undelete};
+    use VolumeAdminOperation::{
+        Create, Delete, ListDeleted, ListForks, Purge, ReadFeedCommit, Undelete,
+    };
     let Request::Volume { volume, operation } = request else { return Ok(None) };
     let (name, home_id) = (&volume.name, find_home_shard(node, &volume.name));
     let shard_id = match (operation, volume.id) {
@@ -48,12 +50,15 @@ pub async fn find_other_shard(
             home_id
         }
         (Operation::Admin(Create { .. } | ListDeleted), _) => home_id,
-        (Operation::Admin(Delete { .. } | Undelete { .. } | Purge | ListForks), Some(id)) => {
-            match shard.has_stored_volume(id, name) {
-                true => shard.get_id(),
-                false => Box::pin(find_stored_volume(node, name, id)).await?,
-            }
-        }
+        (
+            Operation::Admin(
+                Delete { .. } | Undelete { .. } | Purge | ListForks | ReadFeedCommit { .. },
+            ),
+            Some(id),
+        ) => match shard.has_stored_volume(id, name) {
+            true => shard.get_id(),
+            false => Box::pin(find_stored_volume(node, name, id)).await?,
+        },
         _ if shard.resolve_volume(volume).is_ok() => shard.get_id(),
         _ => Box::pin(read_delegation(node, name)).await?.holder.unwrap_or(home_id),
     };

@@ -9,8 +9,8 @@ use lazypage_core::{
     page::compute_checksum,
     script::Script,
     wire::{
-        ClusterOperation, Envelope, Exchange, MAX_LISTED_VALUE_COUNT, Operation, Prefetch, Request,
-        VolumeAdminOperation, WriteBody,
+        ClusterOperation, Envelope, Exchange, FeedOperation, MAX_LISTED_VALUE_COUNT, Operation,
+        Prefetch, Request, VolumeAdminOperation, WriteBody,
     },
 };
 use lazypage_transport::{
@@ -60,7 +60,13 @@ pub fn authorize_request(
             check_operation(operation)?;
         }
         Request::Cluster(operation) => {
-            claims.check_access(ALL_VOLUMES, Access::Admin)?;
+            let access = match operation {
+                ClusterOperation::Feed(
+                    FeedOperation::Read { .. } | FeedOperation::Acknowledge { .. },
+                ) => Access::Write,
+                _ => Access::Admin,
+            };
+            claims.check_access(ALL_VOLUMES, access)?;
             if let ClusterOperation::RevokeDevice { device, .. } = operation {
                 check_name(device)?;
                 if *device == claims.device {
@@ -132,7 +138,7 @@ pub fn get_operation_name(request: &Request) -> &'static str {
 }
 
 fn get_required_access(operation: &Operation) -> Access {
-    use VolumeAdminOperation::{FindSnapshot, Info, ListSnapshots, Log};
+    use VolumeAdminOperation::{FindSnapshot, Info, ListSnapshots, Log, ReadFeed, ReadFeedCommit};
     match operation {
         Operation::Exchange(exchange) => {
             let writes = exchange.writes.iter().map(|write| match write.body {
@@ -158,7 +164,9 @@ fn get_required_access(operation: &Operation) -> Access {
         | Operation::Subscribe
         | Operation::WaitForChange(_)
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
-        Operation::Admin(FindSnapshot { .. }) => Access::Write,
+        Operation::Admin(FindSnapshot { .. } | ReadFeed { .. } | ReadFeedCommit { .. }) => {
+            Access::Write
+        }
         Operation::Admin(_) => Access::Admin,
     }
 }

@@ -157,6 +157,8 @@ pub(crate) enum Operation {
         generation: u32,
         state_digest: Digest,
     },
+    /// Creates or deletes a consumer, or acknowledges commits.
+    Feed(lazypage_core::wire::FeedOperation),
 }
 
 /// Creates a volume from a flushed snapshot of another.

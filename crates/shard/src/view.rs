@@ -53,7 +53,7 @@ impl Shard {
 
     /// Describes the snapshot `lsn`, which may have expired, if its commit record is still kept.
     /// `check_volume` sees the same applied state.
-    async fn find_snapshot(
+    pub(crate) async fn find_snapshot(
         &self,
         volume_id: VolumeId,
         lsn: Lsn,

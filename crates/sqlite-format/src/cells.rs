@@ -2,9 +2,9 @@
 //!
 //! Every function returns `None` or an error for malformed input.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use lazypage_core::script::Value;
+use lazypage_core::script::{RowidSet, Value};
 use lazypage_core::{Error, Result, error};
 
 use crate::header::{HEADER_BYTES, read_u32};
@@ -84,8 +84,13 @@ impl Header {
             payload.extend(&page[4..self.usable_bytes]);
             number = read_u32(&page, 0).unwrap_or(0);
         }
-        let fields = iterate_fields(&payload, |text| self.decode_text(text));
-        fields.and_then(Iterator::collect).ok_or_else(|| error!(Corrupt, "a record is malformed"))
+        self.decode_values(&payload).ok_or_else(|| error!(Corrupt, "a record is malformed"))
+    }
+
+    pub(crate) fn decode_values(&self, payload: &[u8]) -> Option<Vec<Value>> {
+        /// SQLite's limit. A field can take one byte in the record, and far more as a value.
+        const MAX_COLUMN_COUNT: usize = 32_767;
+        iterate_fields(payload, |text| self.decode_text(text))?.take(MAX_COLUMN_COUNT).collect()
     }
 
     fn decode_text(&self, bytes: &[u8]) -> Option<Value> {
@@ -133,6 +138,11 @@ impl TreePage {
         matches!(self.get_kind(), LEAF_INDEX_PAGE | LEAF_TABLE_PAGE)
     }
 
+    /// Returns whether the page's tree is keyed by rowid.
+    pub fn is_table(&self) -> bool {
+        matches!(self.get_kind(), INTERIOR_TABLE_PAGE | LEAF_TABLE_PAGE)
+    }
+
     pub fn count_cells(&self) -> usize {
         read_u16(&self.content, self.header_offset + 3).unwrap_or(0)
     }
@@ -155,6 +165,33 @@ impl TreePage {
         }
     }
 
+    /// Returns the children that may have one of `rowids`, each with the bounds of its own. The page is
+    /// an interior one of a table, and has the rowids within `bounds`.
+    pub(crate) fn select_children(
+        &self,
+        bounds: RangeInclusive<i64>,
+        rowids: &RowidSet,
+    ) -> Option<Vec<(PageNumber, RangeInclusive<i64>)>> {
+        let parse_cell = |cell: Option<&[u8]>| {
+            Some((read_u32(cell?, 0)?, take_varint(&mut cell?.get(4..)?)?.cast_signed()))
+        };
+        let last_child = read_u32(&self.content, self.header_offset + 8)?;
+        let find_rowid = |start: i64| {
+            let range = Some(start..=*bounds.end()).filter(|range| !range.is_empty())?;
+            Some(*rowids.intersect_range(range).next()?.start())
+        };
+        let (mut children, mut next_rowid) = (Vec::new(), find_rowid(*bounds.start()));
+        for cell in self.iterate_cells().map(parse_cell).chain([Some((last_child, *bounds.end()))])
+        {
+            let (Some(rowid), (child, last_rowid)) = (next_rowid, cell?) else { break };
+            if rowid <= last_rowid {
+                children.push((child, rowid..=last_rowid));
+                next_rowid = last_rowid.checked_add(1).and_then(find_rowid);
+            }
+        }
+        (self.get_kind() == INTERIOR_TABLE_PAGE).then_some(children)
+    }
+
     /// Returns the keys between the children of an interior page.
     pub fn list_dividers(&self, header: &Header) -> Option<Vec<Cell>> {
         let parse_cell = |cell: Option<&[u8]>| {
@@ -169,6 +206,15 @@ impl TreePage {
 
     /// Returns the cells that have a payload.
     pub fn list_cells(&self, header: &Header) -> Option<Vec<Cell>> {
+        self.select_cells(header, |_| true)
+    }
+
+    /// Like [`Self::list_cells`], without the rows whose rowid does not satisfy `is_selected`.
+    pub(crate) fn select_cells(
+        &self,
+        header: &Header,
+        is_selected: impl Fn(i64) -> bool,
+    ) -> Option<Vec<Cell>> {
         let (kind, usable_bytes) = (self.get_kind(), header.usable_bytes);
         let max_local_bytes = match kind {
             INTERIOR_TABLE_PAGE => return Some(Vec::new()),
@@ -184,6 +230,9 @@ impl TreePage {
                 LEAF_TABLE_PAGE => Some(take_varint(&mut cell)?.cast_signed()),
                 _ => None,
             };
+            if !rowid.is_none_or(&is_selected) {
+                return Some(None);
+            }
             let (local_bytes, first_overflow_page) = if payload_bytes <= max_local_bytes {
                 (payload_bytes, None)
             } else {
@@ -193,8 +242,12 @@ impl TreePage {
                 (bytes, Some(read_u32(cell, bytes)?))
             };
             let local_payload = cell.get(..local_bytes)?.to_vec();
-            Some(Cell { rowid, payload_bytes, local_payload, first_overflow_page })
+            Some(Some(Cell { rowid, payload_bytes, local_payload, first_overflow_page }))
         };
-        self.iterate_cells().map(parse_cell).collect()
+        let mut cells = Vec::new();
+        for cell in self.iterate_cells() {
+            cells.extend(parse_cell(cell)?);
+        }
+        Some(cells)
     }
 }

@@ -9,5 +9,6 @@ pub mod fingerprints;
 pub mod header;
 mod quoting;
 pub mod record;
+pub mod snapshots;
 
 pub use quoting::{quote_identifier, unquote_token};

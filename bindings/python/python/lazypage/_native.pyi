@@ -10,17 +10,22 @@ __all__ = [
     "ColumnConflict",
     "Commit",
     "Connection",
+    "Consumer",
+    "FeedCommit",
     "OutboxWrite",
     "QueryResult",
     "Replica",
     "ReplicaStatus",
+    "RowChange",
     "RowConflict",
+    "SchemaChange",
     "Statement",
     "StatementResult",
     "Subscription",
     "SyncReport",
     "Transaction",
     "UploadProgress",
+    "VolumeFeed",
     "Watch",
     "WriteConflict",
     "WriteResult",
@@ -94,8 +99,91 @@ class Client:
         """Commits the content of `snapshot`, and returns the new LSN. `base` must be the head."""
     def fork_volume(self, volume: str, new_volume: str, *, snapshot: int | None = None) -> int:
         """Creates `new_volume` from a snapshot, by default the head, and returns its LSN."""
+    def open_feed(self, volume: str, since: int) -> VolumeFeed:
+        """Opens the commits of `volume` after the LSN `since`."""
+    def create_consumer(self, name: str, *, retention: timedelta | None = None) -> None:
+        """Starts a consumer at the head of all volumes. By default, it keeps 3 days unread."""
+    def delete_consumer(self, name: str) -> None: ...
+    def open_consumer(self, name: str) -> Consumer: ...
     def set_retention(self, volume: str, retention: timedelta | None) -> None:
         """Keeps a snapshot of each minute for `retention`. `None` selects the cluster's periods."""
+
+@final
+class VolumeFeed:
+    """The commits of one volume, in order."""
+
+    def read_commits(self, *, wait: bool = False) -> list[FeedCommit]:
+        """Returns the next commits. If there is none, it waits up to 5 s with `wait`."""
+
+@final
+class Consumer:
+    """The commits of all volumes. The cluster keeps its position."""
+
+    def read_commits(self) -> list[FeedCommit]:
+        """Returns the oldest commits that are not acknowledged, perhaps none."""
+    def acknowledge_commits(self, commits: Sequence[FeedCommit]) -> None:
+        """Releases `commits`, and the earlier commits of their volumes."""
+
+@final
+class FeedCommit:
+    """One commit of the change feed. Unless `is_complete`, it lists no change."""
+
+    @property
+    def volume(self) -> str: ...
+    @property
+    def volume_id(self) -> str: ...
+    @property
+    def lsn(self) -> int: ...
+    @property
+    def time(self) -> datetime: ...
+    @property
+    def device(self) -> str: ...
+    @property
+    def transaction_id(self) -> str: ...
+    @property
+    def events(self) -> list[str]: ...
+    @property
+    def is_complete(self) -> bool: ...
+    @property
+    def restored_lsn(self) -> int | None: ...
+    @property
+    def user_version(self) -> int | None: ...
+    @property
+    def schema_changes(self) -> list[SchemaChange]: ...
+    @property
+    def changes(self) -> list[RowChange]: ...
+
+@final
+class RowChange:
+    """One row that a commit has changed."""
+
+    @property
+    def table(self) -> str: ...
+    @property
+    def operation(self) -> Literal["insert", "update", "delete"]: ...
+    @property
+    def key(self) -> dict[str, Any]: ...
+    @property
+    def rowid(self) -> int | None: ...
+    @property
+    def old(self) -> dict[str, Any] | None: ...
+    @property
+    def new(self) -> dict[str, Any] | None: ...
+
+@final
+class SchemaChange:
+    """A table, index, view or trigger that a commit has created, changed or dropped."""
+
+    @property
+    def object_type(self) -> str: ...
+    @property
+    def old_name(self) -> str | None: ...
+    @property
+    def old_sql(self) -> str | None: ...
+    @property
+    def new_name(self) -> str | None: ...
+    @property
+    def new_sql(self) -> str | None: ...
 
 @final
 class Commit:

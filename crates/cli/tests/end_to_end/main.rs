@@ -12,6 +12,7 @@ mod conformance;
 mod copied_nodes;
 mod deletion;
 mod documentation;
+mod feed;
 mod first_flight;
 mod history;
 mod import_export;

@@ -10,7 +10,7 @@ use lazypage_core::{
 
 use super::{Admin, find_frame, generate_id_bytes, volumes::read_volume_info};
 
-fn convert_to_millis(duration: Duration) -> u64 {
+pub(super) fn convert_to_millis(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 

@@ -97,6 +97,17 @@ pub enum VolumeAdminOperation {
         until: Option<Lsn>,
         limit: u32,
     },
+    /// Replies `FeedPart`s with some of the commits after `since`. Needs `write` access.
+    ReadFeed {
+        since: Lsn,
+        /// Waits for a commit if there is none, for a few seconds at most.
+        waits: bool,
+    },
+    /// Replies `FeedPart`s with the commit `lsn` of a volume, which may be deleted. Needs
+    /// `VolumeRef::id`, and `write` access.
+    ReadFeedCommit {
+        lsn: Lsn,
+    },
 }
 
 /// Manages the cluster. Needs `admin` access to all volumes.
@@ -135,6 +146,8 @@ pub enum ClusterOperation {
     ListDevices {
         min_age_ms: u64,
     },
+    /// Each shard serves its part.
+    Feed(super::FeedOperation),
 }
 
 /// How a rebuild treats the objects of the lost cluster.
@@ -165,6 +178,12 @@ pub enum AdminReply {
     Bytes(bytes::Bytes),
     Refusals(Vec<RefusalInfo>),
     Devices(Vec<DeviceInfo>),
+    /// Part of an encoded [`super::FeedBatch`].
+    FeedPart {
+        bytes: bytes::Bytes,
+        is_last: bool,
+    },
+    Consumers(Vec<super::ConsumerInfo>),
 }
 
 /// The state of a volume.
@@ -199,7 +218,7 @@ pub struct DeletedVolume {
 }
 
 /// One line of a volume's log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CommitInfo {
     pub lsn: Lsn,
     pub time_ms: u64,

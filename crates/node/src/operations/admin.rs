@@ -10,6 +10,7 @@ use lazypage_shard::ForkRequest;
 use super::{
     Context,
     exchange::send_outcomes,
+    feed::{send_commits, send_new_commits},
     write::{Intent, Writer},
 };
 use crate::names::{claim_name, list_deleted_volumes};
@@ -39,6 +40,17 @@ pub async fn run_admin_operation(
             shard.fork_volume(request, claim_name(context.node, shard, name)).await?;
             tracing::info!(volume = volume.name, fork = name, %id, device, "forked a volume");
             id
+        }
+        ReadFeed { since, waits } => {
+            let id = context.resolve_linearizably(volume).await?;
+            return Box::pin(send_new_commits(context, (&volume.name, id), since, waits)).await;
+        }
+        ReadFeedCommit { lsn } => {
+            let Some(id) = find_stored_volume(context, volume).await? else {
+                bail!(VolumeNotFound, "no volume {:?} has that id", volume.name);
+            };
+            return Box::pin(send_commits(context, (&volume.name, id), lsn.saturating_sub(1), lsn))
+                .await;
         }
         ListForks => {
             let id = find_stored_volume(context, volume).await?;
@@ -73,7 +85,9 @@ pub async fn run_admin_operation(
         | Purge
         | ListDeleted
         | Fork { .. }
-        | ListForks => describe_volume(context, volume_id)?,
+        | ListForks
+        | ReadFeed { .. }
+        | ReadFeedCommit { .. } => describe_volume(context, volume_id)?,
         Log { until, limit } => {
             AdminReply::Log(shard.list_commits(volume_id, until, limit.min(MAX_LOG_LENGTH)).await?)
         }

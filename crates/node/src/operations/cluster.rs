@@ -77,6 +77,7 @@ pub async fn run_cluster_operation(
         ClusterOperation::ListVolumes
         | ClusterOperation::ListDeletedVolumes
         | ClusterOperation::ListDevices { .. }
+        | ClusterOperation::Feed(_)
         | ClusterOperation::TakeOverStorage { .. }
         | ClusterOperation::Rebuild(_) => {}
     }
@@ -194,6 +195,9 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
                 sink.send_frame(&Frame::Admin(AdminReply::Devices(devices.to_vec()))).await?;
             }
             Ok(())
+        }
+        ClusterOperation::Feed(operation) => {
+            Box::pin(super::feed::run_feed_operation(context, operation)).await
         }
         ClusterOperation::TakeOverStorage { .. } => shard.check_takeover().await,
         ClusterOperation::Rebuild(options) => {

@@ -3,6 +3,7 @@
 mod admin;
 pub mod cluster;
 mod exchange;
+pub mod feed;
 mod guards;
 mod math_indexes;
 mod outbox;

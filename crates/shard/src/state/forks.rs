@@ -83,11 +83,17 @@ impl ShardState {
         // Such a write knows its volume only by name, and the fork may get that name.
         let first_undated_lsn = parent.first_undated_lsn.filter(|undated_lsn| *undated_lsn <= lsn);
         let snapshot = SnapshotInfo { volume_id: id, id: origin.snapshot, ..snapshot };
+        let mut retention = Retention::starting_at(lsn, time.clock_ms);
+        if lsn > 0 {
+            retention.update_feed_positions(|positions| {
+                positions.record_snapshot(&self.header.consumers, lsn, lsn, time.clock_ms);
+            });
+        }
         self.insert_volume(Arc::new(Volume {
             name: name.into(),
             head: VolumeHead { snapshot, ..VolumeHead::default() },
             manifest: parent.manifest.fork_at(lsn),
-            retention: Retention::starting_at(lsn, time.clock_ms),
+            retention,
             slots: RowidSlots::starting_at(select_first_slot(id)),
             restored_at_ms: first_undated_lsn.and(Some(time.wall_ms)),
             first_undated_lsn,

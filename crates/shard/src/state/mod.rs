@@ -3,6 +3,7 @@
 //! Nothing here performs I/O or reads a clock. Volumes are copied on write, so a checkpoint
 //! captures the state by cloning one pointer per volume.
 
+mod consumers;
 mod devices;
 mod floor;
 mod forks;
@@ -91,6 +92,7 @@ pub(crate) struct ShardHeader {
     pub restored_state: Option<Digest>,
     #[serde(with = "lazypage_core::format::Required::<96>")]
     pub name_directory: names::NameDirectory,
+    pub consumers: consumers::Consumers,
 }
 
 impl ShardHeader {
@@ -359,6 +361,7 @@ impl ShardState {
                     state.apply_to_volume(id, operation).map(drop)
                 })?;
             }
+            Operation::Feed(operation) => self.apply_feed_operation(operation)?,
             Operation::RaiseNameFence => self.header.name_directory.fence += 1,
             Operation::SetDelegation(name, delegation) => self.set_delegation(name, delegation)?,
             Operation::BeginRestore { generation, state_digest } => {
@@ -432,8 +435,17 @@ impl ShardState {
             _ => {}
         }
         let (time, watermark) = (self.header.time, self.header.watermark);
+        let consumers = (!self.header.consumers.is_empty()).then(|| self.header.consumers.clone());
         self.update_volume(id, |volume| {
-            volume.apply_operation(operation, time, watermark).map(|()| volume.head.snapshot)
+            let old_lsn = volume.head.snapshot.id.lsn;
+            volume.apply_operation(operation, time, watermark)?;
+            let lsn = volume.head.snapshot.id.lsn;
+            if let Some(consumers) = consumers.filter(|_| lsn != old_lsn) {
+                volume.retention.update_feed_positions(|positions| {
+                    positions.record_snapshot(&consumers, lsn, old_lsn, time.clock_ms);
+                });
+            }
+            Ok(volume.head.snapshot)
         })?
     }
 
@@ -494,6 +506,7 @@ impl ShardState {
             self.indexes.update_volume(&volume, fields, IndexedFields::default());
             self.change_counts.storage += 1;
             self.changed_heads.push(id);
+            self.record_unread_purge(&volume);
             if !volume.manifest.get_layers().is_empty() {
                 self.raise_purge_watermark();
             }
@@ -569,6 +582,8 @@ impl ShardState {
     }
 
     fn reissue_volume_ids(&mut self, nonce: &[u8]) {
+        // They may have read commits that are lost.
+        self.header.consumers = Default::default();
         for volume in self.iter_volumes().cloned().collect::<Vec<_>>() {
             self.purge_volume(volume.head.snapshot.volume_id);
             if !volume.head.is_importing {

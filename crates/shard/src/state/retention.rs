@@ -1,4 +1,5 @@
-//! Which snapshots of a volume are retained: recent, leased, named and periodic ones.
+//! Which snapshots of a volume are retained: recent, leased, named and periodic ones, and those
+//! that a consumer of the change feed has not read.
 //!
 //! Invariants:
 //! - A snapshot is retained if it is at or above the snapshot floor, pinned, or periodic.
@@ -18,6 +19,7 @@ use lazypage_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    consumers::FeedPositions,
     floor::Floor,
     periodic::{HOUR_MS, PeriodicSnapshots},
 };
@@ -93,6 +95,7 @@ pub(crate) struct Retention {
     release_count: u64,
     shortest_record_period: Option<RecordPeriod>,
     periodic: PeriodicSnapshots,
+    feed_positions: FeedPositions,
 }
 
 /// The time for which commits have kept their outcome records.
@@ -115,7 +118,22 @@ impl Retention {
 
     /// Returns the LSN from which every snapshot is retained.
     pub fn get_snapshot_floor(&self) -> Lsn {
-        self.snapshot_floor.get_lsn()
+        self.snapshot_floor.get_lsn().min(self.feed_positions.get_floor())
+    }
+
+    pub fn get_feed_positions(&self) -> &FeedPositions {
+        &self.feed_positions
+    }
+
+    /// Calls `update`, which must not lower the snapshot floor.
+    pub fn update_feed_positions(&mut self, update: impl FnOnce(&mut FeedPositions)) {
+        let old_floor = self.get_snapshot_floor();
+        update(&mut self.feed_positions);
+        debug_assert!(
+            self.get_snapshot_floor() >= old_floor,
+            "an expired snapshot gets no consumer"
+        );
+        self.release_count += u64::from(self.get_snapshot_floor() != old_floor);
     }
 
     /// Returns the LSN from which every outcome record is kept.
@@ -359,6 +377,8 @@ impl Retention {
         self.snapshot_floor.translate_deadlines(translate);
         self.record_floor.translate_deadlines(translate);
         self.periodic.translate_deadlines(translate);
+        // The cluster with the other clock has other consumers.
+        self.feed_positions = FeedPositions::default();
         if let Some(period) = &mut self.shortest_record_period {
             period.last_commit_ms = translate(period.last_commit_ms);
         }
@@ -375,6 +395,7 @@ impl Retention {
             self.record_floor.get_next_deadline(),
             self.lease_deadline_ms,
             self.periodic.get_next_deadline(),
+            self.feed_positions.get_next_deadline(),
             self.hourly_snapshots.front().map(|snapshot| snapshot.deadline_ms),
         ];
         deadlines.into_iter().flatten().min()
@@ -385,6 +406,7 @@ impl Retention {
         let floors = (self.get_snapshot_floor(), self.get_record_floor());
         self.snapshot_floor.apply_expiry(now_ms);
         self.record_floor.apply_expiry(now_ms);
+        self.feed_positions.apply_expiry(now_ms);
         self.release_count += u64::from(self.periodic.apply_expiry(now_ms));
         while let Some(hourly) = self.hourly_snapshots.pop_front_if(|s| s.deadline_ms <= now_ms) {
             self.unpin_snapshot(hourly.lsn);

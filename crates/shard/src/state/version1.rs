@@ -198,6 +198,7 @@ impl From<ShardHeader> for super::ShardHeader {
         Self {
             name_directory: Default::default(),
             restored_state: None,
+            consumers: Default::default(),
             deleted_names: Default::default(),
             adopted_ids: Default::default(),
             time: header.time,

@@ -196,6 +196,7 @@ impl Volume {
         }
         self.drop_uploads();
         self.slots.skip_lost_slots();
+        self.retention.update_feed_positions(|positions| *positions = Default::default());
         self.page_table = OnceLock::new();
     }
 

@@ -1,0 +1,213 @@
+//! The change feed: the rows that each commit has inserted, updated and deleted.
+//!
+//! A [`VolumeFeed`] reads one volume from an LSN. A [`Consumer`] reads all volumes, and the cluster
+//! keeps its position.
+
+mod layout;
+mod rows;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::executor::block_on;
+pub use lazypage_core::wire::{CommitKind, ConsumerInfo, Omission, SchemaChange, SchemaObject};
+use lazypage_core::{
+    ErrorKind, Lsn, Result, TransactionId, VolumeId, error,
+    format::Input,
+    wire::{AdminReply, ClusterOperation, FeedBatch, FeedOperation, Frame, VolumeAdminOperation},
+};
+use rows::CommitDecoder;
+pub use rows::{ChangeOperation, FeedCommit, Row, RowChange};
+
+use super::{Admin, generate_id_bytes, history::convert_to_millis};
+
+/// How long a consumer's unread commits are kept unless its creation says otherwise.
+pub const DEFAULT_CONSUMER_RETENTION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
+/// A consumer that has caught up reads this often. Fewer and larger batches cost the servers less.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+fn decode_batches(frames: Vec<Frame>) -> Result<Vec<FeedBatch>> {
+    let (mut batches, mut encoded) = (Vec::new(), Vec::new());
+    for frame in frames {
+        let Frame::Admin(AdminReply::FeedPart { bytes, is_last }) = frame else { continue };
+        encoded.extend_from_slice(&bytes);
+        if is_last {
+            let batch = Input::Message.decode_value(&std::mem::take(&mut encoded));
+            batches.push(
+                batch.map_err(|cause| {
+                    error!(UnsupportedVersion, "cannot decode the feed: {cause}")
+                })?,
+            );
+        }
+    }
+    Ok(batches)
+}
+
+/// Reads the commits of one volume in order. It retains nothing on the servers.
+pub struct VolumeFeed {
+    admin: Admin,
+    name: String,
+    volume_id: VolumeId,
+    lsn: Lsn,
+    /// The head when the feed was opened.
+    initial_head_lsn: Lsn,
+    decoder: CommitDecoder,
+}
+
+impl VolumeFeed {
+    /// Returns whether it has returned every commit from before it was opened.
+    pub fn has_caught_up(&self) -> bool {
+        self.lsn >= self.initial_head_lsn
+    }
+
+    /// Returns the next commits. If there is none, it returns none, after up to 5 s if `waits`.
+    ///
+    /// Fails with `SnapshotExpired` if the next commit is no longer retained, and with
+    /// `VolumeRecreated` if the name has passed to another volume.
+    pub fn read_commits(&mut self, waits: bool) -> Result<Vec<FeedCommit>> {
+        let operation = VolumeAdminOperation::ReadFeed { since: self.lsn, waits };
+        let frames = self.admin.manage_volume_by_id(&self.name, self.volume_id, operation)?;
+        let commits = self.decoder.decode_commits(decode_batches(frames)?)?;
+        self.lsn = commits.last().map_or(self.lsn, |commit| commit.lsn);
+        Ok(commits)
+    }
+}
+
+/// Reads the commits of all volumes, those of each volume in order. One process at a time should use a name.
+pub struct Consumer {
+    admin: Admin,
+    name: String,
+    decoder: CommitDecoder,
+    has_caught_up: bool,
+}
+
+impl Consumer {
+    /// Returns whether the last read has returned every unacknowledged commit.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    /// Returns the oldest commits that are not acknowledged, perhaps none. So it returns the same
+    /// ones again until [`Self::acknowledge_commits`]. After a read that has caught up, it waits 250 ms.
+    ///
+    /// Fails with `SnapshotExpired` while some volume's next commit is no longer retained.
+    pub fn read_commits(&mut self) -> Result<Vec<FeedCommit>> {
+        if self.has_caught_up {
+            block_on(self.admin.transport.sleep(POLL_INTERVAL));
+        }
+        let batches = decode_batches(
+            self.admin.manage_feed(FeedOperation::Read { consumer: self.name.clone() })?,
+        )?;
+        self.has_caught_up = !batches.iter().any(|batch| batch.has_more);
+        let mut commits = Vec::new();
+        let mut has_large_commit = false;
+        let mut stopped_id = None;
+        for mut commit in self.decoder.decode_commits(batches)? {
+            if commit.omission == Some(Omission::TooLarge) && stopped_id != Some(commit.volume_id) {
+                // One large commit for each call bounds the memory.
+                let is_first = !std::mem::replace(&mut has_large_commit, true);
+                match is_first.then(|| self.read_large_commit(&commit)).transpose()?.flatten() {
+                    Some(large_commit) => commit = large_commit,
+                    None => (stopped_id, self.has_caught_up) = (Some(commit.volume_id), false),
+                }
+            }
+            if stopped_id != Some(commit.volume_id) {
+                commits.push(commit);
+            }
+        }
+        Ok(commits)
+    }
+
+    /// Returns `None` if the volume has been purged.
+    fn read_large_commit(&mut self, commit: &FeedCommit) -> Result<Option<FeedCommit>> {
+        let operation = VolumeAdminOperation::ReadFeedCommit { lsn: commit.lsn };
+        match self.admin.manage_volume_by_id(&commit.volume, commit.volume_id, operation) {
+            Err(error) if error.kind == ErrorKind::VolumeNotFound => Ok(None),
+            frames => Ok(self.decoder.decode_commits(decode_batches(frames?)?)?.pop()),
+        }
+    }
+
+    /// Releases `commits`, and the earlier commits of their volumes.
+    pub fn acknowledge_commits(&self, commits: &[FeedCommit]) -> Result<()> {
+        self.acknowledge_positions(commits.iter().map(|commit| (commit.volume_id, commit.lsn)))
+    }
+
+    /// Releases the commits of each volume up to an LSN, whether they were read or not.
+    pub fn acknowledge_positions(
+        &self,
+        positions: impl IntoIterator<Item = (VolumeId, Lsn)>,
+    ) -> Result<()> {
+        let mut last_lsns = BTreeMap::<VolumeId, Lsn>::new();
+        for (volume_id, lsn) in positions {
+            last_lsns.entry(volume_id).and_modify(|last| *last = lsn.max(*last)).or_insert(lsn);
+        }
+        if last_lsns.is_empty() {
+            return Ok(());
+        }
+        let (consumer, positions) = (self.name.clone(), last_lsns.into_iter().collect());
+        self.admin.manage_feed(FeedOperation::Acknowledge { consumer, positions }).map(drop)
+    }
+}
+
+impl Admin {
+    /// Opens the commits of the volume `name` after the LSN `since`. They need `write` access.
+    pub fn open_feed(&self, name: &str, since: Lsn) -> Result<VolumeFeed> {
+        let head = self.get_volume_info(name)?.head;
+        Ok(VolumeFeed {
+            admin: self.clone(),
+            name: name.to_owned(),
+            volume_id: head.volume_id,
+            lsn: since,
+            initial_head_lsn: head.id.lsn,
+            decoder: CommitDecoder::default(),
+        })
+    }
+
+    /// Starts a consumer at the head of each volume, or changes the retention of an existing one. Its
+    /// unread commits are kept for `retention`, which is at most 30 days.
+    pub fn create_consumer(&self, name: &str, retention: Duration) -> Result<()> {
+        let (transaction_id, retention_ms) =
+            (TransactionId(generate_id_bytes()), convert_to_millis(retention));
+        self.manage_feed(FeedOperation::Create {
+            transaction_id,
+            consumer: name.to_owned(),
+            retention_ms,
+        })
+        .map(drop)
+    }
+
+    /// Deletes a consumer, if it exists, and releases its unread commits.
+    pub fn delete_consumer(&self, name: &str) -> Result<()> {
+        let transaction_id = TransactionId(generate_id_bytes());
+        self.manage_feed(FeedOperation::Delete { transaction_id, consumer: name.to_owned() })
+            .map(drop)
+    }
+
+    /// Returns the consumers, ordered by name.
+    pub fn list_consumers(&self) -> Result<Vec<ConsumerInfo>> {
+        let mut consumers = BTreeMap::<String, ConsumerInfo>::new();
+        for frame in self.manage_feed(FeedOperation::List)? {
+            let Frame::Admin(AdminReply::Consumers(parts)) = frame else { continue };
+            for part in parts {
+                let add_part = |total: &mut ConsumerInfo| {
+                    total.unread_commit_count += part.unread_commit_count
+                };
+                consumers.entry(part.name.clone()).and_modify(add_part).or_insert(part);
+            }
+        }
+        Ok(consumers.into_values().collect())
+    }
+
+    /// Returns a handle of the consumer `name`, without a request. It needs `write` access to all volumes.
+    pub fn open_consumer(&self, name: &str) -> Consumer {
+        Consumer {
+            admin: self.clone(),
+            name: name.to_owned(),
+            decoder: CommitDecoder::default(),
+            has_caught_up: false,
+        }
+    }
+
+    fn manage_feed(&self, operation: FeedOperation) -> Result<Vec<Frame>> {
+        self.manage_cluster(ClusterOperation::Feed(operation))
+    }
+}

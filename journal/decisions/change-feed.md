@@ -1,0 +1,58 @@
+# The change feed
+
+## Problem
+
+Users feed row changes to an ERP or a warehouse. With triggers, the installation refused 20 of 20 queued writes, and the consumer silently
+missed a restore. A `strict` commit sends only pages, so no writer has the old and new values of every commit.
+
+## Who finds the rows
+
+| Option | Verdict |
+| --- | --- |
+| Each writer sends them, and the log stores them | Every commit pays, also without a consumer. Restores and imports have no such writer. Not built |
+| The consumer fetches the pages | A leaf does not name its table, so it needs a round trip for each level. Not built |
+| SQL on both snapshots, in the sandbox | Gives column names for free. But a commit without keys needs a scan of every table, and the sandbox lacks the application's collations. Not built |
+| **The node compares b-trees when the feed is read** | Chosen. A commit does nothing, and nothing is stored but a position |
+
+`diff.rs` could not be used: it prunes by the pages that SQLite has read, which only the writer knows. `snapshots.rs` descends to the rowids of
+the commit's key list. Without a list it reads the interior pages of each table, and the leaves that differ.
+
+That misses one case. SQLite overwrites a value of the same size in place, so only an overflow page may change. The comparison therefore
+looks for a changed page that is no b-tree page in either snapshot, and that it has not read. Only then does it read all leaves.
+
+Keys of a WITHOUT ROWID table are listed too, but descending to one needs its collations. Such a table is compared whole, which reads about
+1% of its pages. Descending for the three built-in collations is the next step if that matters.
+
+The first version trusted the key list for every table. The checker failed at once: the executor lists a full-text table under its own name, and
+omits most shadow tables. Those are now compared whole at each commit.
+
+## Column names
+
+The node's process runs no SQL, and a parser of CREATE TABLE would be a second one. So the node sends stored records with the table's definition,
+and the client lets SQLite parse that. It also gets the defaults of added columns from SQLite, by reading a record of one field.
+
+The schema is cached by the hash of its pages. The schema cookie would be cheaper, but a restore or a fork uses one value for two schemas.
+
+## Consumers
+
+A position exists only while a volume has unread commits. The commit creates it, so no expired snapshot can become retained, and creating a
+consumer visits no volume. A read asks each shard for the commits after the acknowledged positions. So a node keeps nothing for a reader,
+and a failover needs no code.
+
+A stream for each shard would have less lag than a poll every 250 ms. It would need a position on each node and flow control, for a
+target of 2 s. Not built.
+
+The node that a consumer contacts holds the replies of up to 32 shards. So a reply omits a commit above 1 MiB, and the client asks for that one by itself.
+
+## What is left
+
+- A commit above 64 MiB has no rows. Streaming them would lift that, but the interface is one value for each commit.
+- One unavailable shard delays the commits of all.
+- The deletion of a volume is no event, since it has no LSN to acknowledge.
+
+## Tests
+
+- `crates/sqlite-format/tests/snapshots.rs` compares generated changes with SQLite's queries, and damages pages.
+- `crates/cli/tests/end_to_end/feed.rs` builds a plain SQLite copy from the feed alone, and compares it with every snapshot. It runs the generated
+  applications while nodes are killed, with a retention of 1 s and constant collection.
+- `extension/feed_lists_extension_commits`.
