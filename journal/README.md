@@ -34,6 +34,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 ## The device
 
 - [device-state-machine](decisions/device-state-machine.md): A device's decisions are a state machine without I/O.
+- [live-queries](decisions/live-queries.md): The leader matches commits against the b-tree cells that a query has read.
+- [replica-pool](decisions/replica-pool.md): A server closes whole idle replicas, and its processes take slots of one directory.
 - [device-store](decisions/device-store.md): A replica is two journals and a slot file, over five file operations.
 - [partial-writes](decisions/partial-writes.md): An offline write marks missing pages as unknown, so that its edit is still shown.
 - [assumed-keys](decisions/assumed-keys.md): A read checks the unique keys that such a write has assumed to be unused.

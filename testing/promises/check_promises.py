@@ -77,6 +77,7 @@ from workload import DeviceConfig
 
 # A history in which one of these counts is 0 does not exercise the checker.
 REQUIRED_COUNTS = (
+    "abandoned_write_uploaded",
     "acknowledgements checked",
     "bank totals checked",
     "finals compared with the model",

@@ -680,7 +680,7 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             )
             if error not in expected_errors and not is_documented and not is_repetition:
                 violations.append(Violation(f"UnexpectedError/{error}", describe_event(event)))
-        elif event["type"] in ("gc", "write_invoke", "token_refresh"):
+        elif event["type"] in ("gc", "write_invoke", "token_refresh", "abandoned_write_uploaded"):
             counts[event["type"]] += 1
         elif event["type"] == "resolve":
             counts[f"outbox {event['action']}"] += 1

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
+from server_device import ServerDevice
 from watch_device import WatchDevice
 from workload import DeviceConfig
 
@@ -31,6 +32,8 @@ def run_device(config: DeviceConfig) -> None:
     threading.Thread(target=exit_with_parent, daemon=True).start()
     if config.role == "extension":
         ExtensionDevice(config).run_writer()
+    elif config.role in ("server", "dying_worker"):
+        getattr(ServerDevice(config), f"run_{config.role}")()
     elif config.role == "watcher":
         WatchDevice(config).run_watcher()
     else:

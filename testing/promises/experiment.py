@@ -190,6 +190,7 @@ class Experiment:
             ("watcher", probes[0], 0.2, "submit", ""),
             ("watcher", probes[1], 0.2, "submit", "quic"),
             ("watcher", probes[2], 0.2, "submit", "https"),
+            ("server", probes[0], 0.1, "submit", ""),
         ]
         for index, (role, volume, delay_seconds, access, protocol) in enumerate(roles):
             directories = (str(self.directory), str(self.options.binary_directory))
@@ -642,7 +643,7 @@ class Experiment:
         return False
 
     def wait_for_watchers(self) -> None:
-        """Waits until each watcher has checked the change that was pending during the last fault."""
+        """Waits until each watcher has checked the change that the last fault has delayed."""
         start_time = time.time()
         paths = [self.directory / f"{volume}.watched" for volume in self.volumes[:3]]
         if not wait_until(
@@ -650,6 +651,12 @@ class Experiment:
             2 * RECOVERY_TIMEOUT_SECONDS,
         ):
             self.record_failure("StuckWatcher", "a watcher has not finished its check")
+
+    def wait_for_web_server(self) -> None:
+        """Waits until the server's own pool has uploaded the write of its last dead worker."""
+        (self.directory / "server.stopping").touch()
+        if not wait_until((self.directory / "server.stopped").exists, RECOVERY_TIMEOUT_SECONDS):
+            self.record_failure("StuckOutbox", "the write of a dead worker stays queued")
 
     def wait_for_repair(self) -> None:
         """Waits until each store has reported three copies of all its objects."""
@@ -801,6 +808,7 @@ class Experiment:
                 threads.append(threading.Thread(target=self.run_background_task, args=(task,)))
                 threads[-1].start()
             if self.inject_server_faults():
+                self.wait_for_web_server()
                 self.wait_for_watchers()
                 stop_devices()
                 self.record_final_state()

@@ -16,15 +16,16 @@ use pyo3::{
 use crate::{
     convert::{
         Parameters, convert_error, convert_rows, convert_value, extract_parameter, extract_value,
-        find_mapping, run_blocking,
+        find_mapping, parse_seconds, run_blocking,
     },
     handle::Handle,
     replica::{Replica, describe_closed},
     results::WriteResult,
+    source::ConnectionSource,
 };
 
 #[pyclass(frozen, module = "lazypage._native")]
-pub struct Connection(Arc<Handle<lazypage_client::Connection>>);
+pub struct Connection(Arc<Handle<ConnectionSource>>);
 
 impl Connection {
     fn run_call<T: Send>(
@@ -33,7 +34,7 @@ impl Connection {
         call: impl FnOnce(&mut lazypage_client::Connection) -> Result<T> + Send,
     ) -> PyResult<T> {
         run_blocking(py, || {
-            self.0.access_slot(|slot| call(slot.as_mut().ok_or_else(describe_closed)?))
+            self.0.access_slot(|slot| slot.as_mut().ok_or_else(describe_closed)?.run_call(call))
         })
     }
 
@@ -106,14 +107,9 @@ impl Connection {
             begins_with_savepoint: true,
             ..Default::default()
         };
-        let cell = replica.add_handle(py, |replica| {
-            let mut settings = replica.get_settings().clone();
-            if user_version.is_some() {
-                settings.set_user_version(user_version);
-            }
-            Ok(lazypage_client::Connection::new(replica.with_settings(settings), options))
-        })?;
-        Ok(Self(cell))
+        replica
+            .add_source_handle(py, |source| source.create_connection(user_version, options))
+            .map(Self)
     }
 
     fn execute(&self, sql: &str, parameters: &Bound<'_, PyAny>) -> PyResult<StatementResult> {
@@ -200,7 +196,15 @@ impl Connection {
     }
 
     fn sync_without_report(&self, py: Python<'_>) -> PyResult<()> {
-        self.run_call(py, |connection| connection.get_replica().sync_before_write(&[]).map(drop))
+        self.run_call(py, |connection| match connection.is_replica_recent() {
+            true => Ok(()),
+            false => connection.get_replica().sync_before_write(&[]).map(drop),
+        })
+    }
+
+    fn set_max_staleness(&self, py: Python<'_>, seconds: f64) -> PyResult<()> {
+        let max_staleness = parse_seconds(seconds)?;
+        self.update_options(py, |options| options.max_staleness = max_staleness)
     }
 
     fn set_function(

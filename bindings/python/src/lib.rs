@@ -22,8 +22,10 @@ mod convert;
 mod feed;
 mod handle;
 mod history;
+mod pool;
 mod replica;
 mod results;
+mod source;
 mod watch;
 
 use std::{
@@ -44,6 +46,7 @@ use crate::{
     history::Commit,
     replica::Replica,
     results::{QueryResult, WriteResult},
+    source::ReplicaSource,
 };
 
 /// The C library's allocator takes a fifth of a resident query's time.
@@ -52,6 +55,28 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[pyclass(frozen, module = "lazypage")]
 struct Client(lazypage_client::Client);
+
+fn load_config(path: Option<PathBuf>, token: Option<String>) -> PyResult<ClientConfig> {
+    let config =
+        path.map_or_else(ClientConfig::load_from_environment, |it| ClientConfig::load(&it));
+    let config = config.map_err(convert_error)?;
+    Ok(ClientConfig { token: token.unwrap_or(config.token), ..config })
+}
+
+impl Client {
+    fn configure(
+        client: lazypage_client::Client,
+        timeout: f64,
+        refresh_token: Option<Py<PyAny>>,
+    ) -> PyResult<Self> {
+        let client = client.with_timeout(parse_seconds(timeout)?);
+        let Some(callback) = refresh_token else { return Ok(Self(client)) };
+        Ok(Self(client.with_token_refresher(Arc::new(move || {
+            Python::attach(|py| callback.call0(py)?.extract::<String>(py))
+                .map_err(|cause| error!(TokenExpired, "refresh_token failed: {cause}"))
+        }))))
+    }
+}
 
 #[pymethods]
 impl Client {
@@ -63,17 +88,8 @@ impl Client {
         timeout: f64,
         refresh_token: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
-        let config =
-            config.map_or_else(ClientConfig::load_from_environment, |it| ClientConfig::load(&it));
-        let mut config = config.map_err(convert_error)?;
-        config.token = token.unwrap_or(config.token);
-        let client = lazypage_client::Client::connect(&config).map_err(convert_error)?;
-        let client = client.with_timeout(parse_seconds(timeout)?);
-        let Some(callback) = refresh_token else { return Ok(Self(client)) };
-        Ok(Self(client.with_token_refresher(Arc::new(move || {
-            Python::attach(|py| callback.call0(py)?.extract::<String>(py))
-                .map_err(|cause| error!(TokenExpired, "refresh_token failed: {cause}"))
-        }))))
+        let client = lazypage_client::Client::connect(&load_config(config, token)?);
+        Self::configure(client.map_err(convert_error)?, timeout, refresh_token)
     }
 
     #[pyo3(signature = (volume, directory, *, cache_bytes=None, user_version=None))]
@@ -91,7 +107,9 @@ impl Client {
             || self.0.open_replica_in(volume, Arc::new(FileStore::open(directory)?), options);
         let mut settings = ConnectionSettings::default();
         settings.set_user_version(user_version);
-        Ok(Replica::new(run_blocking(py, open_replica)?.with_settings(settings)))
+        Ok(Replica::new(ReplicaSource::Owned(
+            run_blocking(py, open_replica)?.with_settings(settings),
+        )))
     }
 
     #[pyo3(signature = (volume, sql, parameters=None))]
@@ -242,6 +260,7 @@ mod _native {
         feed::{Consumer, FeedCommit, RowChange, SchemaChange, VolumeFeed},
         get_sqlite_version,
         history::Commit,
+        pool::open_pooled_replica,
         replica::{Replica, Subscription, Transaction},
         results::{
             OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,

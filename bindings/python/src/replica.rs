@@ -24,6 +24,7 @@ use crate::{
         OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
         convert_writes,
     },
+    source::ReplicaSource,
     watch::Watch,
 };
 
@@ -33,14 +34,14 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 #[pyclass(frozen, module = "lazypage")]
 pub struct Replica {
     /// Absent once it is closed.
-    replica: Mutex<Option<lazypage_client::Replica>>,
+    replica: Mutex<Option<ReplicaSource>>,
     handles: Mutex<Vec<Weak<dyn Close>>>,
     /// Each running call holds it for reading.
     running_calls: RwLock<()>,
 }
 
 impl Replica {
-    pub fn new(replica: lazypage_client::Replica) -> Self {
+    pub fn new(replica: ReplicaSource) -> Self {
         let replica = Mutex::new(Some(replica));
         Self { replica, handles: Mutex::default(), running_calls: RwLock::default() }
     }
@@ -50,8 +51,16 @@ impl Replica {
         py: Python<'_>,
         create_value: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
     ) -> PyResult<Arc<Handle<T>>> {
-        self.run_call(py, |replica| {
-            let handle = Arc::new(Handle::new(create_value(replica)?));
+        self.add_source_handle(py, |source| create_value(&source.acquire_replica()?))
+    }
+
+    pub fn add_source_handle<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        create_value: impl FnOnce(&ReplicaSource) -> Result<T> + Send,
+    ) -> PyResult<Arc<Handle<T>>> {
+        self.run_source_call(py, |source| {
+            let handle = Arc::new(Handle::new(create_value(source)?));
             let mut handles = self.handles.lock();
             handles.retain(|other| other.strong_count() > 0);
             handles.push(Arc::downgrade(&handle) as _);
@@ -71,10 +80,12 @@ impl Replica {
     }
 
     /// Closes every handle, and returns the last reference, offline. Returns `None` if it was closed.
-    fn take_replica(&self) -> Result<Option<lazypage_client::Replica>> {
-        let Some(replica) = self.replica.lock().take() else { return Ok(None) };
-        replica.wait_for_own_writes();
-        replica.set_offline(true);
+    fn take_source(&self) -> Result<Option<ReplicaSource>> {
+        let Some(source) = self.replica.lock().take() else { return Ok(None) };
+        if let Some(replica) = source.find_open_replica() {
+            replica.wait_for_own_writes();
+            replica.set_offline(true);
+        }
         let deadline = Instant::now() + CLOSE_TIMEOUT;
         while !self.try_close_handles()? {
             if Instant::now() > deadline {
@@ -85,13 +96,21 @@ impl Replica {
             }
             std::thread::sleep(Duration::from_millis(1));
         }
-        Ok(Some(replica))
+        Ok(Some(source))
     }
 
     fn run_call<T: Send>(
         &self,
         py: Python<'_>,
         call: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
+    ) -> PyResult<T> {
+        self.run_source_call(py, |source| call(&source.acquire_replica()?))
+    }
+
+    fn run_source_call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&ReplicaSource) -> Result<T> + Send,
     ) -> PyResult<T> {
         run_blocking(py, || {
             let _call = self.running_calls.read_recursive();
@@ -301,7 +320,9 @@ impl Replica {
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        run_blocking(py, || self.take_replica().map(drop))
+        run_blocking(py, || {
+            self.take_source().map(|source| source.into_iter().for_each(ReplicaSource::close))
+        })
     }
 
     #[pyo3(signature = (*, discard_writes=false))]
@@ -311,9 +332,7 @@ impl Replica {
             replica.check_deletable(options).map(|()| replica.get_status().is_offline)
         })?;
         run_blocking(py, || {
-            let replica = self.take_replica()?.ok_or_else(describe_closed)?;
-            replica.set_offline(is_offline);
-            replica.delete(options)
+            self.take_source()?.ok_or_else(describe_closed)?.delete(is_offline, options)
         })
     }
 

@@ -8,6 +8,8 @@
 mod counters;
 mod execution;
 mod lookahead;
+#[cfg(feature = "native")]
+mod pooled;
 mod read_set;
 mod runner;
 mod single_write;
@@ -21,6 +23,8 @@ use lazypage_core::{
 pub use lazypage_executor::TransactionBoundaries;
 pub(crate) use lazypage_executor::check_transaction_control;
 use lazypage_executor::{TransactionControl, split_statements};
+#[cfg(feature = "native")]
+pub use pooled::PooledConnection;
 use read_set::ReadSet;
 pub use runner::{ConnectionCall, run_shared_transaction};
 pub use syntax::{Parameters, list_parameter_names};
@@ -42,6 +46,9 @@ pub struct ConnectionOptions {
     pub begins_implicitly: bool,
     /// Syncs before each transaction, unless the replica is offline.
     pub syncs_before_transaction: bool,
+    /// Skips that sync for reads, while [`Replica::get_staleness`] is below this. The transaction's
+    /// first write still syncs, and conflicts if the results of those reads have changed.
+    pub max_staleness: std::time::Duration,
     /// Makes each INSERT, UPDATE or DELETE that is its own transaction report its row count. Offline,
     /// one that lacks a page then fails with `NotResident` instead of being queued.
     pub requires_row_counts: bool,
@@ -100,6 +107,8 @@ struct Transaction {
     opening: Option<Opening>,
     savepoints: Vec<String>,
     is_synced: bool,
+    /// Its reads have begun without a sync, within `max_staleness`.
+    has_skipped_sync: bool,
     has_changed_rows: bool,
     has_changed_schema: bool,
     /// Whether an INSERT will run at the commit.

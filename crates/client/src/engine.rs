@@ -40,7 +40,7 @@ pub(crate) use self::{
     renewal::RenewedReservation, retry::Retry, watcher::Watcher, writer::WriterGuard,
 };
 use self::{signal::Signal, writer::WriterLock};
-use crate::{Client, ReplicaOptions, view::View};
+use crate::{Client, ReplicaOptions, staleness::Timestamp, view::View};
 
 pub(crate) struct Engine {
     pub client: Client,
@@ -66,6 +66,8 @@ pub(crate) struct Shared {
     pub cached_view: Option<View>,
     /// The replica was reset, and no report has told the application.
     pub has_unreported_reset: bool,
+    /// When the last successful sync with a report was requested.
+    pub last_sync_start: Option<Timestamp>,
     #[cfg(feature = "sql")]
     pub live: crate::live::Registry,
     /// The replies to the device's calls.
@@ -116,6 +118,7 @@ impl Engine {
             device: Device::new(state),
             cached_view: None,
             has_unreported_reset: false,
+            last_sync_start: None,
             #[cfg(feature = "sql")]
             live: Default::default(),
             streams: Vec::new(),

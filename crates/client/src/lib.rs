@@ -46,16 +46,22 @@ mod pending_write;
 #[cfg(feature = "native")]
 #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
 mod platform;
+#[cfg(feature = "native")]
+#[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
+mod pool;
 mod reader;
 mod replica;
 #[cfg(feature = "sql")]
 mod sql;
+mod staleness;
 mod subscription;
 mod token;
 mod view;
 mod write;
 
 pub use client::{Client, EarlyRows, TokenRefresher};
+#[cfg(all(feature = "sql", feature = "native"))]
+pub use connection::PooledConnection;
 #[cfg(feature = "sql")]
 pub use connection::{
     Connection, ConnectionCall, ConnectionOptions, Parameters, StatementResult,
@@ -87,6 +93,8 @@ pub use pages::PageTransaction;
 pub use pending_write::PendingWrite;
 #[cfg(feature = "native")]
 pub use platform::SystemPlatform;
+#[cfg(feature = "native")]
+pub use pool::{PoolOptions, PooledReplica, ReplicaLocation, ReplicaPool};
 pub use reader::RunningQuery;
 pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statistics, SyncReport};
 #[cfg(feature = "sql")]

@@ -13,6 +13,7 @@ use lazypage_replica::{Device, DeviceStore, OutboxEntry, SyncId, SyncOutcome};
 use crate::{
     Client, OutboxWrite, UploadProgress,
     engine::{Engine, Retry, Watcher},
+    staleness::Timestamp,
 };
 
 /// Receives each page that a transaction reads from a snapshot.
@@ -81,6 +82,7 @@ pub struct SyncReport {
 
 /// What the report of a sync needs from its start.
 pub(crate) struct SyncStart {
+    time: Timestamp,
     statistics: Statistics,
     was_reset: bool,
     /// One for each write that was undecided.
@@ -196,20 +198,26 @@ impl Replica {
     /// Precedes the request of a sync that has a report. It resets the replica if that is due.
     pub(crate) fn begin_sync(&self) -> Result<SyncStart> {
         let statistics = self.engine.get_statistics();
+        let time = Timestamp::read_clocks(&*self.engine.client.platform);
         self.engine.update(|shared| {
             shared.has_unreported_reset |= !shared.is_offline && shared.reset_if_due()?;
             let was_reset = shared.has_unreported_reset;
             let ids: Vec<_> =
                 shared.state.iterate_undecided_entries().map(OutboxEntry::get_id).collect();
             let watch = |id| (id, shared.watch_write(id));
-            Ok(SyncStart { statistics, was_reset, watchers: ids.into_iter().map(watch).collect() })
+            Ok(SyncStart {
+                time,
+                statistics,
+                was_reset,
+                watchers: ids.into_iter().map(watch).collect(),
+            })
         })
     }
 
     /// Returns the report of the sync that has ended with `result`. Its `refused` is empty.
     pub(crate) fn complete_sync(
         &self,
-        SyncStart { statistics: start, was_reset, watchers }: SyncStart,
+        SyncStart { time, statistics: start, was_reset, watchers }: SyncStart,
         result: Result<SyncOutcome>,
     ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
         let engine = &self.engine;
@@ -219,6 +227,7 @@ impl Replica {
                     engine.lock().state.schedule_reset();
                 }
             })?;
+        engine.lock().last_sync_start = Some(time);
         if !are_pins_traced {
             #[cfg(feature = "sql")]
             self.trace_pins()?;

@@ -29,7 +29,8 @@ pub async fn serve_request(
     sink: &FrameSink,
 ) {
     let AuthorizedRequest { request, token, claims, memory, is_first_request, .. } = request;
-    let expiry = if request.is_subscription() { Expiry::Enforced } else { Expiry::Ignored };
+    let is_subscription = request.is_subscription();
+    let expiry = if is_subscription { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let starts_wake = is_first_request && matches!(request, Request::Volume { .. });
     let context = Context { node, shard, claims: &claims, sink, memory: &memory };
@@ -47,7 +48,11 @@ pub async fn serve_request(
         }
         let scheduled = node.admission.schedule_request(&volume, &operation);
         let operation = run_operation(&context, &volume, operation, backlog_guard).boxed();
-        context.run_with_progress(operation, scheduled).await
+        match is_subscription {
+            // The timer of the progress frames would wake each waiting request twice a second.
+            true => operation.await,
+            false => context.run_with_progress(operation, scheduled).await,
+        }
     };
     let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

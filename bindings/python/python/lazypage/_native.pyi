@@ -30,6 +30,7 @@ __all__ = [
     "WriteConflict",
     "WriteResult",
     "get_sqlite_version",
+    "open_pooled_replica",
 ]
 
 _Path: TypeAlias = str | PathLike[str]
@@ -471,6 +472,7 @@ class Connection:
     def set_reserves_each_write(self, is_enabled: bool) -> None: ...
     def keep_repeated_reads(self) -> None: ...
     def sync_without_report(self) -> None: ...
+    def set_max_staleness(self, seconds: float) -> None: ...
     def set_function(
         self,
         name: str,
@@ -499,5 +501,19 @@ class StatementResult:
     changed_row_count: int | None
     last_insert_rowid: int | None
     needs_lookahead: bool
+
+def open_pooled_replica(
+    volume: str,
+    path: str | PathLike[str],
+    *,
+    is_shared: bool,
+    is_root: bool,
+    config: str | PathLike[str] | None,
+    token: str | None,
+    timeout: float,
+    refresh_token: Callable[[], str] | None,
+    cache_bytes: int | None,
+) -> Replica:
+    """Opens a replica in this process's pool, on its shared connections to the cluster."""
 
 def get_sqlite_version() -> str: ...

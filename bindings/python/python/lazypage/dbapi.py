@@ -17,9 +17,9 @@ from os import PathLike
 from typing import Any, Literal, Self, TypeAlias, TypeVar
 
 from . import _native
-from ._native import Client, Replica, SyncReport, WriteResult
+from ._native import Replica, SyncReport, WriteResult
 from .cursor import Cursor, Parameters, RowFactory
-from .errors import NotSupportedError, ProgrammingError
+from .errors import NotSupportedError, ProgrammingError, build_error
 from .sharing import ReplicaReference
 
 apilevel = "2.0"
@@ -51,9 +51,12 @@ def TimeFromTicks(ticks: float) -> datetime.time:
 
 def connect(
     volume: str,
-    directory: str | PathLike[str],
+    directory: str | PathLike[str] | None = None,
     config: str | PathLike[str] | None = None,
     *,
+    shared: bool = False,
+    replica_root: str | PathLike[str] | None = None,
+    max_staleness: float | None = None,
     mode: Mode | None = None,
     offline: bool = False,
     token: str | None = None,
@@ -72,18 +75,36 @@ def connect(
     Connections of one process share the replica if `volume`, `config`, `offline` and `token` are
     equal. The first of them sets `cache_bytes`, the size of the page cache, and a later one cannot
     change it. `check_same_thread` has no effect: any thread may use a connection, one at a time.
+
+    With `shared`, other processes may use `directory` too, unless `offline`. `replica_root`
+    replaces `directory`, and has a shared directory for each volume.
     """
+    path = replica_root if directory is None else directory
+    if path is None or (replica_root is not None and (directory is not None or offline)):
+        message = "pass either directory or replica_root; offline requires directory"
+        raise build_error({"error": "InvalidArgument", "message": message})
 
     def open_replica() -> Replica:
-        client = Client(config, token=token, timeout=timeout, refresh_token=refresh_token)
-        replica = client.open_replica(volume, directory, cache_bytes=cache_bytes)
+        replica = _native.open_pooled_replica(
+            volume,
+            path,
+            is_shared=shared and not offline,
+            is_root=directory is None,
+            config=config,
+            token=token,
+            timeout=timeout,
+            refresh_token=refresh_token,
+            cache_bytes=cache_bytes,
+        )
         replica.set_offline(offline)
         return replica
 
     config_path = config or os.environ.get("LAZYPAGE_CONFIG", "")
     token_text = token or os.environ.get("LAZYPAGE_TOKEN")
-    key = (volume, os.path.realpath(directory), os.path.realpath(config_path), offline, token_text)
-    reference = ReplicaReference(key, open_replica, cache_bytes)
+    location = (os.path.realpath(path), directory is None)
+    key = (volume, location, os.path.realpath(config_path), offline, token_text)
+    is_retained = directory is None or max_staleness is not None
+    reference = ReplicaReference(key, open_replica, cache_bytes, is_retained)
     try:
         connection = Connection(
             reference.replica,
@@ -91,6 +112,7 @@ def connect(
             user_version=user_version,
             auto_sync=auto_sync,
             reserve=reserve,
+            max_staleness=max_staleness,
             isolation_level=isolation_level,
             detect_types=detect_types,
         )
@@ -110,6 +132,8 @@ class Connection:
     before each transaction. `reserve` makes the volume's other writers wait for each transaction
     that writes, as a migration needs. With `isolation_level=None`, each statement outside BEGIN and
     COMMIT is its own transaction.
+
+    A read skips the sync of `auto_sync` if the replica has synced within `max_staleness` seconds.
     """
 
     def __init__(
@@ -118,6 +142,7 @@ class Connection:
         *,
         mode: Mode | None = None,
         user_version: int | None = None,
+        max_staleness: float | None = None,
         auto_sync: bool = False,
         reserve: bool = False,
         isolation_level: str | None = "",
@@ -135,6 +160,7 @@ class Connection:
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
         self._is_closed = False
+        self._native.set_max_staleness(max_staleness or 0)
         self.mode = mode
         self.isolation_level = isolation_level
         # An engine with `module=lazypage` needs the listeners too, and does not load the dialect.

@@ -12,10 +12,13 @@ _lock = threading.RLock()
 _shared_replicas: weakref.WeakValueDictionary[Hashable, "SharedReplica"] = (
     weakref.WeakValueDictionary()
 )
+# The replicas that outlast their connections, least recently used first. The pool closes idle ones.
+_retained_replicas: dict[Hashable, "SharedReplica"] = {}
+_MAX_RETAINED_COUNT = 4096
 
 
 class SharedReplica:
-    """A replica that is closed with the last of its connections."""
+    """A replica that is closed with the last of its connections, unless it is retained."""
 
     def __init__(self, replica: Replica, cache_bytes: int | None) -> None:
         self.replica = replica
@@ -27,9 +30,13 @@ class ReplicaReference:
     """One connection's use of a replica. References with equal keys share the replica."""
 
     def __init__(
-        self, key: Hashable, open_replica: Callable[[], Replica], cache_bytes: int | None
+        self,
+        key: Hashable,
+        open_replica: Callable[[], Replica],
+        cache_bytes: int | None,
+        is_retained: bool,
     ) -> None:
-        key = (os.getpid(), key)
+        key = self._key = (os.getpid(), key)
         with _lock:
             shared = _shared_replicas.get(key)
             if shared is None or shared.replica.is_closed:
@@ -41,11 +48,15 @@ class ReplicaReference:
                 )
                 raise build_error({"error": "InvalidArgument", "message": message})
             shared.users.add(self)
+            if _retained_replicas.pop(key, None) or is_retained:
+                _retained_replicas[key] = shared
+            if len(_retained_replicas) > _MAX_RETAINED_COUNT:
+                del _retained_replicas[next(iter(_retained_replicas))]
         self._shared = shared
         self.replica = shared.replica
 
     def release_replica(self) -> None:
         with _lock:
             self._shared.users.discard(self)
-            if not self._shared.users:
+            if not self._shared.users and self._key not in _retained_replicas:
                 self.replica.close()

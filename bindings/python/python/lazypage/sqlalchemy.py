@@ -11,6 +11,9 @@ from . import dbapi
 
 _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "replica": str,
+    "replica_root": str,
+    "shared": util.asbool,
+    "max_staleness": float,
     "config": str,
     "mode": str,
     "offline": util.asbool,
@@ -64,16 +67,17 @@ class LazypageDialect(SQLiteDialect_pysqlite):
         return _ping_connection(dbapi_connection)
 
     def create_connect_args(self, url: URL) -> tuple[list[Any], dict[str, Any]]:
-        if not url.database or "replica" not in url.query or url.host or url.username:
+        has_directory = "replica" in url.query or "replica_root" in url.query
+        if not url.database or not has_directory or url.host or url.username:
             raise exc.ArgumentError(
                 f"URL {url} does not have the form sqlite+lazypage:///VOLUME?replica=DIRECTORY"
             )
-        options: dict[str, Any] = {"auto_sync": True}
+        options: dict[str, Any] = {"auto_sync": True, "shared": True}
         for name, text in url.query.items():
             if name not in _OPTION_PARSERS:
                 raise exc.ArgumentError(f"URL option {name!r} is not one of {[*_OPTION_PARSERS]}")
             options[name] = _OPTION_PARSERS[name](text)
-        return [url.database, options.pop("replica")], options
+        return [url.database, options.pop("replica", None)], options
 
 
 @event.listens_for(pool.Pool, "connect")

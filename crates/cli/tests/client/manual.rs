@@ -102,6 +102,11 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
         println!("now at snapshot {}", report.snapshot.id.lsn);
     }
 
+    let pool = ReplicaPool::new(PoolOptions::default());
+    let location = ReplicaLocation::Root(directory.join("pool"));
+    let pooled = pool.open_replica(&client, volume, location, ReplicaOptions::default())?;
+    pooled.acquire_replica()?.sync()?;
+
     let mut pages = replica.begin_pages()?;
     pages.prefetch_pages(0..8)?;
     assert!(pages.read_page(0)?.starts_with(b"SQLite format 3"));

@@ -74,7 +74,7 @@ impl Connection {
 
     /// SQLite's own value belongs to whichever pooled connection would run the pragma.
     fn read_data_version(&mut self) -> Result<Rows> {
-        self.sync_once(None)?;
+        self.sync_before_read(None)?;
         let version = match self.transaction.phase {
             Phase::Reading(_) | Phase::Writing(_) => self.transaction.view_data_version,
             _ => Some(self.replica.get_data_version()),
@@ -99,7 +99,7 @@ impl Connection {
             _ => {}
         }
         let script = build_script([statement]);
-        self.sync_once(Some(&script))?;
+        self.sync_before_read(Some(&script))?;
         if !self.is_autocommit() {
             self.transaction
                 .first_data_version
@@ -273,6 +273,19 @@ impl Connection {
             phase => phase,
         };
         Ok(())
+    }
+
+    /// Like [`Self::sync_once`], unless the replica was recent enough at the transaction's first read.
+    fn sync_before_read(&mut self, script: Option<&Script>) -> Result<()> {
+        self.transaction.has_skipped_sync |= self.is_replica_recent();
+        if self.transaction.has_skipped_sync { Ok(()) } else { self.sync_once(script) }
+    }
+
+    /// Returns whether the replica has synced within [`max_staleness`](super::ConnectionOptions::max_staleness).
+    pub fn is_replica_recent(&self) -> bool {
+        let max_staleness = self.options.max_staleness;
+        !max_staleness.is_zero()
+            && self.replica.get_staleness().is_some_and(|it| it < max_staleness)
     }
 
     /// Syncs if the options ask for it, and fetches the pages of `script` in that round trip. No

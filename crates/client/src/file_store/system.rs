@@ -39,6 +39,15 @@ mod unix {
         Ok(path.metadata()?.ino())
     }
 
+    /// Returns how many descriptors the process may have open.
+    pub fn get_descriptor_limit() -> u64 {
+        let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 0 };
+        // SAFETY: `limit` is writable. A failure leaves it unchanged.
+        unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+        #[allow(clippy::useless_conversion, reason = "it has 32 bits on some systems")]
+        limit.rlim_cur.into()
+    }
+
     /// Takes an exclusive lock on `file`. Returns `false` if another open file has one.
     ///
     /// `File::try_lock` is not used, because it fails with `Unsupported` on Android.
@@ -103,6 +112,11 @@ mod windows {
     /// Does nothing, as in SQLite: flushing a file on NTFS also makes its creation durable.
     pub fn sync_directory(_directory: &Path) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Windows has no practical limit on handles.
+    pub fn get_descriptor_limit() -> u64 {
+        u64::MAX
     }
 
     /// Returns the file index, which identifies a file or directory on its volume.

@@ -13,8 +13,8 @@ mod silence;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -22,6 +22,7 @@ use hyper_util::client::proxy::matcher::Matcher;
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
 use lazypage_core::wire::Envelope;
 use lazypage_core::{Result, error};
+use parking_lot::Mutex;
 use quinn::AsyncUdpSocket;
 use tokio::runtime::{Handle, Runtime};
 
@@ -128,21 +129,23 @@ fn block_sigpipe() {
     }
 }
 
+/// Returns the runtime of this process. A forked child lacks the threads of its parent's runtime.
 fn get_shared_runtime() -> Result<Handle> {
-    static RUNTIME: OnceLock<io::Result<Runtime>> = OnceLock::new();
-    let runtime = RUNTIME.get_or_init(|| {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.min(MAX_SHARED_WORKER_THREADS))
-            .thread_name("lazypage-network")
-            .on_thread_start(block_sigpipe)
-            .enable_all()
-            .build()
-    });
-    match runtime {
-        Ok(runtime) => Ok(runtime.handle().clone()),
-        Err(cause) => Err(error!(Io, "cannot start the network threads: {cause}")),
+    static RUNTIME: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
+    let (mut current, process_id) = (RUNTIME.lock(), std::process::id());
+    if let Some((_, runtime)) = current.filter(|(owner_id, _)| *owner_id == process_id) {
+        return Ok(runtime.handle().clone());
     }
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_SHARED_WORKER_THREADS))
+        .thread_name("lazypage-network")
+        .on_thread_start(block_sigpipe)
+        .enable_all()
+        .build()
+        .map_err(|cause| error!(Io, "cannot start the network threads: {cause}"))?;
+    let (_, runtime) = current.insert((process_id, Box::leak(runtime.into())));
+    Ok(runtime.handle().clone())
 }
 
 impl Transport for NativeTransport {

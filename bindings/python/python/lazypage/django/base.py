@@ -69,7 +69,11 @@ class DatabaseCreation(BaseDatabaseCreation):
         settings = self.connection.settings_dict
         self._create_client().create_volume(self._get_test_db_name())
         self._options, self._directory = settings["OPTIONS"], TemporaryDirectory()
-        settings["OPTIONS"] = {**self._options, "replica": self._directory.name}
+        settings["OPTIONS"] = {
+            **self._options,
+            "replica": self._directory.name,
+            "replica_root": None,
+        }
         return self._get_test_db_name()
 
     def _destroy_test_db(self, test_database_name: str, verbosity: int) -> None:
@@ -99,14 +103,15 @@ class DatabaseWrapper(sqlite_backend.DatabaseWrapper):
     ops_class = DatabaseOperations
 
     def get_connection_params(self) -> dict[str, Any]:
-        parameters: dict[str, Any] = {"auto_sync": True, **super().get_connection_params()}
-        if "replica" not in parameters:
+        parameters: dict[str, Any] = {"auto_sync": True, "shared": True}
+        parameters |= super().get_connection_params()
+        if "replica" not in parameters and "replica_root" not in parameters:
             raise ImproperlyConfigured(
                 f"settings.DATABASES[{self.alias!r}]['OPTIONS']['replica'] must name a directory"
             )
         del parameters["uri"]
         parameters["volume"] = parameters.pop("database")
-        parameters["directory"] = parameters.pop("replica")
+        parameters["directory"] = parameters.pop("replica", None)
         return parameters
 
     @async_unsafe

@@ -1,0 +1,61 @@
+//! A connection that lets its replica close between transactions.
+
+use std::sync::{Arc, Weak};
+
+use lazypage_core::Result;
+
+use super::{Connection, ConnectionOptions};
+use crate::{ConnectionSettings, PooledReplica, Replica, engine::Engine};
+
+/// A [`Connection`] on a [`PooledReplica`]. It keeps that open only during a call, and while it
+/// [is in a transaction](Connection::is_in_transaction). Its settings and read tokens outlast a closing.
+pub struct PooledConnection {
+    connection: Connection,
+    replica: PooledReplica,
+    placeholder: Replica,
+    /// The opening of the replica that the previous call has used.
+    last_engine: Weak<Engine>,
+}
+
+impl PooledReplica {
+    /// Creates a connection, without opening the replica.
+    pub fn create_connection(
+        &self,
+        settings: ConnectionSettings,
+        options: ConnectionOptions,
+    ) -> Result<PooledConnection> {
+        let placeholder = self.create_placeholder()?;
+        let connection = Connection::new(placeholder.with_settings(settings), options);
+        Ok(PooledConnection {
+            connection,
+            replica: self.clone(),
+            placeholder,
+            last_engine: Weak::new(),
+        })
+    }
+}
+
+impl PooledConnection {
+    /// Runs `call` on the connection. It opens the replica if that is closed.
+    pub fn run_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+        let connection = &mut self.connection;
+        if Arc::ptr_eq(&connection.replica.engine, &self.placeholder.engine) {
+            let engine = self.replica.acquire_replica()?.engine;
+            if self.last_engine.as_ptr() != Arc::as_ptr(&engine) {
+                self.last_engine = Arc::downgrade(&engine);
+                // Data versions of different openings are not comparable, so the reads are checked again.
+                connection
+                    .transaction
+                    .first_data_version
+                    .iter_mut()
+                    .for_each(|version| *version = 0);
+            }
+            connection.replica.engine = engine;
+        }
+        let result = call(connection);
+        if !connection.is_in_transaction() {
+            connection.replica.engine = self.placeholder.engine.clone();
+        }
+        result
+    }
+}
