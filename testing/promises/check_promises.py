@@ -79,6 +79,7 @@ from workload import DeviceConfig
 REQUIRED_COUNTS = (
     "abandoned_write_uploaded",
     "acknowledgements checked",
+    "applied in mode http",
     "bank totals checked",
     "finals compared with the model",
     "last changes of watches checked",

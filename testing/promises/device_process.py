@@ -12,6 +12,7 @@ from pathlib import Path
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
 from server_device import ServerDevice
+from http_device import HttpDevice
 from watch_device import WatchDevice
 from workload import DeviceConfig
 
@@ -34,6 +35,8 @@ def run_device(config: DeviceConfig) -> None:
         ExtensionDevice(config).run_writer()
     elif config.role in ("server", "dying_worker"):
         getattr(ServerDevice(config), f"run_{config.role}")()
+    elif config.role == "http":
+        HttpDevice(config).run_writer()
     elif config.role == "watcher":
         WatchDevice(config).run_watcher()
     else:

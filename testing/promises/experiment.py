@@ -191,6 +191,7 @@ class Experiment:
             ("watcher", probes[1], 0.2, "submit", "quic"),
             ("watcher", probes[2], 0.2, "submit", "https"),
             ("server", probes[0], 0.1, "submit", ""),
+            ("http", shared, 0.1, "submit", ""),
         ]
         for index, (role, volume, delay_seconds, access, protocol) in enumerate(roles):
             directories = (str(self.directory), str(self.options.binary_directory))

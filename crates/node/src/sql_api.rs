@@ -189,6 +189,8 @@ async fn collect_reply(
 fn format_reply(reply: Reply, transaction_id: Option<TransactionId>) -> Bytes {
     let mut json = convert_rows(&reply.rows);
     json["status"] = if transaction_id.is_some() { "committed" } else { "read" }.into();
+    json["changed_row_count"] =
+        transaction_id.map_or(Some(0), |_| reply.rows.changed_row_count).into();
     json["lsn"] = reply.lsn.into();
     json["transaction_id"] = Json::from(transaction_id.map(|id| id.to_string()));
     json["read_token"] = Json::from(reply.read_token.map(|token| token.to_string()));
