@@ -37,7 +37,9 @@ def read_cpu_seconds(pid: int) -> float:
     for task in Path(f"/proc/{pid}/task").glob("*"):
         with contextlib.suppress(OSError):
             seconds += int((task / "schedstat").read_text().split()[0]) / 1e9
-            seconds += sum(read_cpu_seconds(int(child)) for child in (task / "children").read_text().split())
+            seconds += sum(
+                read_cpu_seconds(int(child)) for child in (task / "children").read_text().split()
+            )
     return seconds
 
 
@@ -48,7 +50,10 @@ def measure_commits(connection: sqlite3.Connection, node_pids: list[int], commit
     initial_times = read_times()
     for _ in range(commit_count):
         connection.execute("UPDATE table_0 SET column_0 = ? WHERE id = 1", [os.urandom(8).hex()])
-    device_ms, node_ms = (1000 * (end - start) / commit_count for start, end in zip(initial_times, read_times(), strict=True))
+    device_ms, node_ms = (
+        1000 * (end - start) / commit_count
+        for start, end in zip(initial_times, read_times(), strict=True)
+    )
     return f"device {device_ms:.2f} + nodes {node_ms:.2f} = {device_ms + node_ms:.2f} ms"
 
 
@@ -67,7 +72,9 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster_flags = ("--data-dir", directory / "cluster")
-        run_lazypage("cluster", "up", "--detach", "--base-port", arguments.base_port, *cluster_flags)
+        run_lazypage(
+            "cluster", "up", "--detach", "--base-port", arguments.base_port, *cluster_flags
+        )
         stack.callback(run_lazypage, "cluster", "down", *cluster_flags)
         os.environ["LAZYPAGE_CONFIG"] = str(directory / "cluster/client.toml")
         processes = run_lazypage("cluster", "status", *cluster_flags)["processes"]
@@ -82,13 +89,17 @@ def main() -> None:
                 plain.executescript(build_schema(table_count))
             run_lazypage("import", directory / f"{volume}.db", volume)
             uri = f"file:{volume}?vfs=lazypage&replica={directory / volume}"
-            connection = stack.enter_context(contextlib.closing(sqlite3.connect(uri, uri=True, isolation_level=None)))
+            connection = stack.enter_context(
+                contextlib.closing(sqlite3.connect(uri, uri=True, isolation_level=None))
+            )
             connection.execute(f"PRAGMA foreign_keys = {arguments.foreign_keys}")
             measure_commits(connection, node_pids, WARMUP_COMMIT_COUNT)
             connections[table_count] = connection
         for _ in range(3):
             for table_count, connection in connections.items():
-                print(f"{table_count} tables: {measure_commits(connection, node_pids, arguments.commit_count)}")
+                print(
+                    f"{table_count} tables: {measure_commits(connection, node_pids, arguments.commit_count)}"
+                )
 
 
 if __name__ == "__main__":
