@@ -23,7 +23,8 @@ WARMUP_COMMIT_COUNT = 30
 def build_schema(table_count: int) -> str:
     columns = ", ".join(f"column_{index} TEXT" for index in range(10))
     tables = "".join(
-        f"""CREATE TABLE table_{index}(id INTEGER PRIMARY KEY, parent_id REFERENCES table_{max(index - 1, 0)}, {columns});
+        f"""CREATE TABLE table_{index}(
+            id INTEGER PRIMARY KEY, parent_id REFERENCES table_{max(index - 1, 0)}, {columns});
         CREATE INDEX by_parent_{index} ON table_{index}(parent_id);
         CREATE INDEX by_column_{index} ON table_{index}(column_9);"""
         for index in range(table_count)
@@ -97,9 +98,8 @@ def main() -> None:
             connections[table_count] = connection
         for _ in range(3):
             for table_count, connection in connections.items():
-                print(
-                    f"{table_count} tables: {measure_commits(connection, node_pids, arguments.commit_count)}"
-                )
+                result = measure_commits(connection, node_pids, arguments.commit_count)
+                print(f"{table_count} tables: {result}")
 
 
 if __name__ == "__main__":

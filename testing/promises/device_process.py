@@ -11,8 +11,8 @@ from pathlib import Path
 
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
-from server_device import ServerDevice
 from http_device import HttpDevice
+from server_device import ServerDevice
 from watch_device import WatchDevice
 from workload import DeviceConfig
 
