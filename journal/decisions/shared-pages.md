@@ -85,20 +85,20 @@ alternated. The new build also has the [shared connection](shared-schemas.md).
 
 On `morning.toml` at scale 0.03, 90% of the page reads were served from shared memory, the setup included.
 
-**The gain of shared memory by itself is not established.** Four builds ran `morning.toml` side by side, twice, on an overloaded machine.
-Release 0.3.0's design took 17.0 and 16.7 ms per commit, pipes 14.4 and 10.8, pinning 13.2 and 8.1, and pinning with shared memory 18.1 and 14.8.
-Some runs collapsed, so these figures are invalid as costs. But shared memory was worse than pinning alone both times, and that needs a run on a quiet machine.
-Page faults of new workers and traces that run past their limit are the suspects.
+**Shared memory by itself saves 18% of the servers' CPU time.** In one run of the morning's wakes at 1,240 commits/s, a node turned the lookup off
+in every fourth interval. Those intervals took 21.8 ± 1.6% more CPU time ([method](worker-cpu.md#method)).
+
+An earlier comparison had the opposite sign. Four builds ran side by side, twice, on an overloaded machine. Pinning took 13.2 and 8.1 ms per commit,
+and pinning with shared memory 18.1 and 14.8. Some of those runs had collapsed, so they measured the overload.
 
 The roofline of a turn is about 120 µs for the runner plus 100 to 140 µs for encoding and the proposal. A turn now takes 360 to 410 µs.
-That remainder has not been profiled on a quiet machine.
+[worker-cpu](worker-cpu.md#one-busy-volume) has its profile.
 
 ## What failed
 **Pipelining lost 13 to 15%.** The worker started the next queued script on another core, on the head plus the current write's pages. Meanwhile the node encoded
 and proposed that write. The early result was used only if the head and the options were then as assumed. That build was never committed on main, and its code is lost.
 So its row above cannot be reproduced, and this paragraph is all that remains of its design.
 The likely cause is the table above: another core costs 50 µs per round trip and cold caches, and the overloaded leader has no idle core. That was not confirmed.
-The next design to try sends several queued scripts in one message to the pinned worker, which keeps their changes itself.
 
 **One job for all scripts of a request was not built.** A wake has about six scripts that could share a job. At 7 µs per round trip and four system calls
 per job, that would save an estimated 20 µs per commit.

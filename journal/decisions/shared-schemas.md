@@ -63,8 +63,22 @@ One device made 150 one-row commits in sequence, after 30 others. The table has 
 | Python, `strict` | 8.9; 5.8; 4.1 | 9.0; 6.5; 7.5 |
 | SQLite extension | 6.9; 4.4; 5.6 | 17.5; 14.9; 16.4 |
 
-The extension misses the goal of at most twice the cost. Its device takes about 11 ms instead of 2, and that part was not profiled.
-`national.toml` was not measured on whole nodes.
+The extension missed the goal of at most twice the cost. [worker-cpu](worker-cpu.md) has the profile of `national.toml` on whole nodes.
+
+## The extension's commit
+Each COMMIT derives a script from its pages, and that visited every object of the schema several times. `benchmarks/large_schema.py` gives these
+ms per commit, as the median of three rounds on a busy machine, with `foreign_keys` on.
+
+| Build | Device, 5 tables | Device, 1,000 tables | Device and nodes, 1,000 tables over 5 |
+| --- | --- | --- | --- |
+| Before | 2.3 | 21.6 | 3.9 to 6.1 |
+| Cache the parsed schema and foreign keys; skip b-trees whose root was not accessed; keep the result of the search for math indexes | 2.3 | 11.3 | 2.5 to 3.3 |
+| Also build no guard for a foreign key without a changed value; filter the tables before `pragma_foreign_key_list` | 2.8 | 6.8 | 1.5 to 1.8 |
+| The same with `foreign_keys` off | 2.6 | 4.1 | 1.2 to 1.3 |
+
+The three changes of the second row were not measured apart. Those of the third had 11% and 15% of the samples before.
+The guard for new foreign keys was meant to filter the tables first, with an EXISTS. The profile showed that SQLite ran the pragma for every table.
+The nodes take about as much for either schema. The device still hashes the schema's pages twice, and the guards scan `sqlite_schema`.
 
 ## What went wrong
 The generated test in `tests/runner/tenants.rs` found the first three faults.

@@ -1,0 +1,68 @@
+# The CPU time of SQL workers, the log and flushes
+
+## Problem
+With [shared pages](shared-pages.md) and [shared schemas](shared-schemas.md), `morning.toml` took 2.0 ms per commit at scale 1, and 1.5 ms on small data
+at the same rate. Neither that difference nor `national.toml` had been profiled.
+
+## Method
+**Profiles.** `perf record -g` on commit `a1908d29` with frame pointers, on an idle 32-core VM, with three nodes and their stores pinned to four cores each.
+`perf` follows each thread, which makes context switches dearer: the profiled morning took 2.4 ms per commit, and 8.5% of its samples are in the scheduler's switch.
+
+**Gains.** Separate runs differ by 10% or more. So a temporary patch switched between the baseline and three variants every 370 ms, by the wall clock, and a
+script read each thread's CPU time at those moments. The load was the morning's wake on 2,100 smaller volumes at 1,240 commits/s, on a busy machine.
+Each figure is the mean of 28 cycles with its standard error, in percent of the servers' whole CPU time. The order of the variants was fixed, so each can
+carry some of its cost into the next.
+
+## Profiles
+Percent of all samples.
+
+| Part | `morning.toml`, scale 1 | `national.toml`, scale 0.1 |
+| --- | --- | --- |
+| **SQL workers** | **27.0** | **25.9** |
+| Of that: SQLite's instructions, with page reads and the row observer | 10.2 | 8.8 |
+| Beginning and committing a transaction | 4.0 | 3.4 |
+| Selecting and loading catalogs; compiling statements | 0.2; under 0.2 | 1.9; 1.1 |
+| Receiving jobs and sending results; of that, postcard | 6.2; 2.1 | 4.9; 1.8 |
+| **Requests, QUIC and the stores** | **54.7** | **45.9** |
+| Of that: the node's side of jobs, with the pages that they miss | about 15 | over 4.3 |
+| **Raft, peers and the log**; of that, decoding and applying | **10.7**; 4.3 | **22.4**; 3.7 |
+| **Flushes, checkpoints and pinned metadata**; of that, zstd | **6.4**; 1.9 | **5.3**; about 1 |
+| Scripts; pages that a worker requests; pages that it finds, per commit | 2.7; 2.2; 26 | 3.5; 1.3; 68 |
+
+- **Scale 1 costs more because most leaves are read for the first time.** A commit makes 2.2 extra round trips for pages and 2.5 reads of the store's files,
+  against 0.2 round trips on small data. Each such page is decompressed. Flushes rise from 2% to 6%. No compaction appeared in the profile of this first run.
+- **The schema's size is no longer `national.toml`'s cost.** All that depends on it, or on the statistics, is 3% of the samples. Its transactions are heavier,
+  and at 500 commits/s a Raft round with its fsync serves few commands: 1.2 ms per commit, against 0.25 ms in the morning.
+- **The rest is flat.** Outside the kernel, `memmove` has 6%, and no other function more than 1.3%. Decoding a script of 1 KB takes over 10 µs.
+  That suggests misses of the instruction cache, which these VMs have no counters for.
+
+## What each change gains by itself
+| Change | Workers | Request threads | Together | Kept |
+| --- | --- | --- | --- | --- |
+| Without it: a message is encoded once, and not after one or two passes that measure it; it is decoded in the read buffer; the node does not copy page 0 before a job | +3.4 ± 0.5 | +4.7 ± 0.9 | +8.1 ± 1.3 | Yes |
+| Without it: shared memory | +9.1 ± 0.7 | +12.8 ± 1.1 | +21.8 ± 1.6 | Yes |
+| With it: a job goes to the worker that last ran on the caller's core, and not to the volume's home | +1.9 ± 0.6 | +3.8 ± 1.1 | +5.7 ± 1.6 | No |
+| A worker counts its heap without a locked instruction | | | Not measured | Yes |
+
+The profile predicts about 5% for the first row, so its figure may include some of the preceding variant's cost.
+
+**Wrong guess.** I expected a worker that moves between cores to lose its caches. But with a worker for each core, each has its own copy of every statement
+and of each volume's entry, and each runs less often. That costs more. The variant was five lines of the temporary patch, in `Slots::choose_slot`: take an idle worker
+on the current processor, else one that shares its processor with another, else an empty slot or the oldest worker.
+
+## One busy volume
+In `saturation.toml`, the worker has 59% of a turn, the node's side of the job 19%, and deltas and the proposal 21%. The system calls of a round trip have about 5%.
+So several scripts in one message would gain at most that, and were not built. The turn's remaining parts are each below 10%.
+
+## Options that were not built
+| Option | Why not |
+| --- | --- |
+| A committed profile, so that `cargo build --release` uses profile-guided optimization | A profile names functions by symbols that hash the compiler's version, the package's version and its dependencies. It would stop matching without a warning at the next release. `benchmarks/build-with-pgo.sh` remains |
+| Leaving a worker's CPU timer armed across jobs | It saves three system calls, or 0.5%. The kernel charges that timer by ticks, so short jobs that coincide with ticks could kill a worker |
+| Forward deltas in layers; checkpoints without a flush | zstd in flushes is 1.9%, and a cold read would then apply deltas |
+| One copy of a statement for all catalogs | Compilation is 1.1% of `national.toml` |
+| Huge pages | 1 to 3%, for memory ([node-memory](node-memory.md)) |
+
+## Distance to the roofline
+In the morning, workers take about 450 µs per commit against a floor of 85, and Raft with the log about 200 against 30. Local changes here gain under 1% each.
+The larger steps remove whole jobs: a `checked` write that carries its page deltas, and no run of a learned query whose pages are unchanged.
