@@ -6,8 +6,8 @@ import globals from "globals";
 export default [
   { ignores: ["browser/wasm", "*/target"] },
   js.configs.recommended,
-  { files: ["browser/**"], languageOptions: { globals: globals.browser } },
-  { files: ["browser/example/serve.js", "browser/js/node/**", "browser/number-functions.js", "node/**", "*/tests/**"], languageOptions: { globals: globals.node } },
+  { files: ["browser/**", "node/tests/react-page.js"], languageOptions: { globals: globals.browser } },
+  { files: ["browser/example/serve.js", "browser/js/node/**", "browser/number-functions.js", "node/**", "promises/**", "*/tests/**"], languageOptions: { globals: globals.node } },
   // The functions that tests evaluate in a tab use its global replica.
   { files: ["browser/tests/**"], languageOptions: { globals: { replica: "readonly" } } },
   {

@@ -1,4 +1,4 @@
-// A technician's jobs. The page reads and writes only the replica, and a subscription does all the
+// A technician's jobs. The page reads and writes only the replica, and a watch does all the
 // network traffic, so nothing on the screen waits for the network.
 
 import { openReplica } from "../js/index.js";
@@ -12,6 +12,7 @@ const LIST_JOBS = "SELECT id, note, status FROM job WHERE technician_id = ? ORDE
 /** A browser has six connections to an HTTP/1.1 server, so every request needs a timeout. */
 const CONFIG_TIMEOUT_MS = 10_000;
 const RETRY_DELAY_MS = 2000;
+const MISSING_PAGE_ERRORS = ["NotResident", "Unavailable", "Overloaded"];
 
 const getTechnicianId = () => Number(localStorage.technician ?? 7);
 const isSwitchedOffline = () => localStorage.offline === "true";
@@ -222,6 +223,8 @@ async function readJob(id, unsavedEdits, outbox) {
 
 // The page
 
+/** The ids of the technician's jobs, as the watch has reported them. */
+let jobIds = [];
 let renderCount = 0;
 
 async function renderPage() {
@@ -229,31 +232,19 @@ async function renderPage() {
   edits.watchOtherTabs(renderPage);
   const unsavedEdits = listUnsavedEdits();
   const outbox = await replica.listOutbox();
-  /** Shows the result of `read`, unless a later render has begun. A sync that brings missing pages renders again. */
-  const renderPart = async (read, show, showMissing) => {
-    try {
-      const result = await read();
-      if (renderIndex === renderCount) show(result);
-    } catch (error) {
-      if (!["NotResident", "Unavailable", "Overloaded"].includes(error.kind)) throw error;
-      if (renderIndex === renderCount) showMissing();
-    }
-  };
-  const readJobs = async () => {
-    const { rows } = await replica.query(LIST_JOBS, [getTechnicianId()]);
+  try {
+    const jobs = await Promise.all(jobIds.map((id) => readJob(id, unsavedEdits, outbox)));
     // An edit that these reads lack because it was refused is in a listing that follows them.
-    return [await Promise.all(rows.map(([id]) => readJob(id, unsavedEdits, outbox))), await replica.listOutbox()];
-  };
-  const showJobs = ([jobs, laterOutbox], placeholder = "This technician has no jobs.") => {
+    const failedEdits = collectFailedEdits(await replica.listOutbox());
+    if (renderIndex !== renderCount) return;
     for (const row of getElement("jobs").children) if (!jobs.some(({ key }) => String(key) === row.dataset.key)) saveControls(row);
-    const failedEdits = collectFailedEdits(laterOutbox);
     updateList(getElement("jobs"), jobs, createJobRow, (row, job) => updateJobRow(row, job, failedEdits));
-    showText("placeholder", jobs.length === 0 ? placeholder : null);
-  };
-  await Promise.all([
-    renderPart(readJobs, showJobs, () => showJobs([[], []], "These jobs are not on this device yet.")),
-    renderPart(() => listConflictCards(outbox), (cards) => updateList(getElement("conflicts"), cards, () => cloneTemplate("conflict"), updateConflictCard), () => {}),
-  ]);
+    const cards = await listConflictCards(outbox);
+    if (renderIndex === renderCount) updateList(getElement("conflicts"), cards, () => cloneTemplate("conflict"), updateConflictCard);
+  } catch (error) {
+    // A sync that brings the missing pages renders again.
+    if (!MISSING_PAGE_ERRORS.includes(error.kind)) throw error;
+  }
 }
 
 let renderedVersion;
@@ -267,29 +258,35 @@ function renderStatus({ isOffline, connectionError, dataVersion, lsn, residentPa
   renderedVersion = version;
 }
 
-let pinnedTechnicianId;
-
-/** Keeps the technician's jobs current and available offline. After a failure, the next sync tries again. */
-async function pinJobs() {
-  const technicianId = getTechnicianId();
-  if (technicianId === pinnedTechnicianId) return;
-  pinnedTechnicianId = technicianId;
-  await replica.pinQuery("jobs", LIST_JOBS, [technicianId]).catch(() => (pinnedTechnicianId = undefined));
+function showJobs(ids, placeholder) {
+  jobIds = ids;
+  showText("placeholder", ids.length === 0 && placeholder);
+  renderPage();
 }
 
-let shownTechnicianId;
+let jobWatch, watchError;
+
+/** Keeps the technician's jobs current and available offline, and uploads the edits. */
+function watchJobs(technicianId) {
+  jobWatch?.close();
+  saveControls(getElement("jobs"));
+  getElement("jobs").replaceChildren();
+  showJobs([], "Loading the jobs…");
+  const onRows = ({ rows }) => {
+    if (watchError) showText("error", (watchError = null));
+    showJobs(rows.map(([id]) => id), "This technician has no jobs.");
+  };
+  const onError = ({ kind, message }) =>
+    MISSING_PAGE_ERRORS.includes(kind) ? showJobs([], "These jobs are not on this device yet.") : showText("error", (watchError = message));
+  jobWatch = { technicianId, ...replica.watch(LIST_JOBS, [technicianId], onRows, { onError }) };
+}
 
 /** Applies the stored technician and offline switch, which all tabs share. */
 async function applyPreferences() {
   getElement("offline").checked = isSwitchedOffline();
-  if (shownTechnicianId !== getTechnicianId()) {
-    getElement("technician").value = shownTechnicianId = getTechnicianId();
-    saveControls(getElement("jobs"));
-    getElement("jobs").replaceChildren();
-    showText("placeholder", "Loading the jobs…");
-  }
+  if (jobWatch?.technicianId !== getTechnicianId()) watchJobs((getElement("technician").value = getTechnicianId()));
   await replica.setOffline(isSwitchedOffline());
-  await Promise.all([renderPage(), pinJobs()]);
+  await renderPage();
 }
 
 getElement("technician").onchange = ({ target }) => {
@@ -305,12 +302,3 @@ window.onstorage = applyPreferences;
 applyPreferences();
 replica.addEventListener("change", ({ detail }) => renderStatus(detail));
 renderStatus(await replica.getStatus());
-
-let subscriptionError;
-replica.subscribe({
-  onSync() {
-    if (subscriptionError) showText("error", (subscriptionError = null));
-    pinJobs();
-  },
-  onError: (error) => showText("error", (subscriptionError = error.message)),
-});

@@ -4,6 +4,7 @@ import { LazypageError, decodeJson, formatError } from "./encoding.js";
 import { SharedState } from "./shared-state.js";
 
 const [MIN_RESTART_DELAY_MS, MAX_RESTART_DELAY_MS] = [200, 5000];
+const MIN_REFRESH_INTERVAL_MS = 1000;
 
 export class OwnerChannel {
   #tabId = crypto.randomUUID();
@@ -21,6 +22,7 @@ export class OwnerChannel {
   #workerTimer;
   #restartDelayMs = MIN_RESTART_DELAY_MS;
   #tokenRefresh;
+  #lastRefreshMs = -Infinity;
   #closing;
   #onWorkerStopped;
   #failure;
@@ -104,6 +106,8 @@ export class OwnerChannel {
   #finishWorkerStart() {
     this.#isWorkerStarting = false;
     this.#postMessage({ type: "hello" });
+    // The owner has removed the watches of a frozen tab.
+    for (const call of this.#calls.values()) if (call.message.kind === "follow") call.epoch = undefined;
     this.#postCalls();
   }
 
@@ -177,12 +181,20 @@ export class OwnerChannel {
     call.firstSentAtMs ??= Date.now();
   }
 
+  /** For an event that reports `TokenExpired`. Resolves to whether the token has been replaced. */
+  async tryRefreshToken() {
+    // One failure causes several events.
+    if (performance.now() - this.#lastRefreshMs < MIN_REFRESH_INTERVAL_MS) return true;
+    return this.#refreshTokenFor({});
+  }
+
   /** Resolves to whether the token has been replaced. Concurrent calls share one refresh. */
   async #refreshTokenFor(call) {
     if (!call || !this.refreshToken) return false;
     call.hasRefreshedToken = true;
     try {
       await (this.#tokenRefresh ??= this.refreshToken().finally(() => (this.#tokenRefresh = undefined)));
+      this.#lastRefreshMs = performance.now();
       return true;
     } catch (cause) {
       call.errorDetails = { cause };

@@ -230,6 +230,15 @@ export interface SubscribeOptions {
   onError?: (error: LazypageError) => void;
 }
 
+export interface WatchOptions {
+  confirmedOnly?: boolean;
+  /**
+   * Called in place of the callback if the query fails, for example offline without its pages. The watch goes on, and
+   * reports its rows once it has recovered. By default the error is logged.
+   */
+  onError?: (error: LazypageError) => void;
+}
+
 export interface CommonOpenOptions {
   volume: string;
   /** Called when the token has expired. The call is then repeated. */
@@ -280,6 +289,11 @@ export interface Replica extends EventTarget {
   sync(options?: { prefetch?: readonly { sql: string | Script; parameters?: Parameters }[] }): Promise<SyncResult>;
   /** Syncs now, whenever another device commits and whenever a write is queued, until it is closed. */
   subscribe(options?: SubscribeOptions): { close(): void };
+  /**
+   * Calls `callback` with the result of the read-only `sql`, and again whenever its rows have changed, until it is closed.
+   * Meanwhile the query is pinned, queued writes are uploaded, and the replica syncs when a commit may affect the rows.
+   */
+  watch(sql: string | Script, parameters: Parameters, callback: (result: QueryResult) => void, options?: WatchOptions): { close(): void };
   /** Reads the snapshot plus the queued writes. It uses the network only for missing pages, in one round trip. */
   query(sql: string | Script, parameters?: Parameters, options?: { confirmedOnly?: boolean }): Promise<QueryResult>;
   /** Runs the statements as one transaction, and commits it, or queues it while offline. */

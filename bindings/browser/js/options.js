@@ -17,6 +17,10 @@ export function checkString(name, value) {
   }
 }
 
+export function checkFunction(name, value) {
+  if (typeof value !== "function") throw new LazypageError({ error: "InvalidArgument", message: `${name} must be a function` });
+}
+
 /** JSON would omit such a column, which would then keep this device's value. */
 export function checkDefinedValues(resolution) {
   for (const [name, value] of Object.entries(resolution ?? {})) {

@@ -4,6 +4,7 @@ import { getEngineStatus, setEngineToken } from "../wasm/lazypage.js";
 import { Callers, waitForAbort } from "./callers.js";
 import { extendRequest, formatError } from "./encoding.js";
 import { startCall, waitForCalls } from "./engine.js";
+import { Followers } from "./followers.js";
 import { Scheduler } from "./scheduler.js";
 import { WriteQueue } from "./write-queue.js";
 
@@ -18,10 +19,11 @@ const TRAFFIC_FIELDS = ["bytes_down", "bytes_up", "round_trips"];
 export class Owner {
   #epoch = crypto.randomUUID();
   #scheduler = new Scheduler((request) => startCall(request).reply);
+  #followers = new Followers((request) => startCall(request).reply, () => this.#reportStatus());
   #writeQueue = new WriteQueue(() => this.#reportStatus());
   #callers = new Callers();
-  /** Aborting one closes its transaction. By handle. */
-  #transactionWatches = new Map();
+  /** Aborting one closes its transaction, watch or subscription. By handle. */
+  #handleWatches = new Map();
   #lastStatus;
   #statusTimer;
   #heartbeatTimer;
@@ -52,7 +54,7 @@ export class Owner {
     this.#scheduler.stop();
     this.#writeQueue.stop();
     this.#callers.abortWatches();
-    await this.#configureEngine(true);
+    await Promise.all([this.#followers.stop(), this.#configureEngine(true)]);
     await waitForCalls();
   }
 
@@ -93,9 +95,8 @@ export class Owner {
       const reply = await this.#runCall(message);
       if (!this.#isOpen) return;
       this.#callers.sendReply(tabId, { epoch, callId, ...reply });
-      this.#reportStatus();
+      if (kind !== "follow") this.#reportStatus();
       if (kind === "write" || kind === "commit") this.#scheduler.finishWrites();
-      if (kind === "queue" || kind === "edit") this.#scheduler.uploadIfSubscribed();
     } catch (error) {
       this.#callers.sendReply(tabId, { epoch, callId, error: formatError("Internal", String(error)) });
       this.onTrap();
@@ -108,12 +109,15 @@ export class Owner {
     const { kind, request, firstSentAtMs } = message;
     if (kind === "write" || kind === "queue" || kind === "commit") return this.#runWrite(message);
     if (kind === "begin") return this.#beginAttempt(message);
-    if (kind === "close") {
-      this.#transactionWatches.get(message.handle)?.abort();
+    if (kind === "close" || kind === "unfollow") {
+      this.#handleWatches.get(message.handle)?.abort();
       return { result: "null" };
     }
     if (kind === "read") return this.#scheduler.runRead(request);
-    if (kind === "snapshotWait") return this.#scheduler.runSnapshotWait(request);
+    if (kind === "follow") {
+      this.#watchHandle(message, () => this.#followers.removeFollower(message.handle));
+      return this.#followers.waitForEvents(message);
+    }
     if (kind === "status") return { result: JSON.stringify(this.#getStatus()) };
     const reply = await this.#scheduler.runCall(request);
     if (kind !== "edit" || !firstSentAtMs || !reply.error) return reply;
@@ -123,18 +127,22 @@ export class Owner {
     return { error: formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`) };
   }
 
-  /** A tab that closes or freezes rolls its transaction back. */
-  async #beginAttempt({ tabId, handle, request }) {
-    if (!this.#transactionWatches.has(handle)) {
-      const watch = this.#callers.watchTab(tabId);
-      this.#transactionWatches.set(handle, watch);
-      watch.signal.addEventListener("abort", () => {
-        this.#transactionWatches.delete(handle);
-        this.#scheduler.runCall(JSON.stringify({ method: "closeTransaction", handle }));
-      });
-    }
+  /** Calls `closeHandle` when the tab closes its `handle`, or is itself closed or frozen. */
+  #watchHandle({ tabId, handle }, closeHandle) {
+    if (this.#handleWatches.has(handle)) return;
+    const watch = this.#callers.watchTab(tabId);
+    this.#handleWatches.set(handle, watch);
+    watch.signal.addEventListener("abort", () => {
+      this.#handleWatches.delete(handle);
+      closeHandle();
+    });
+  }
+
+  async #beginAttempt(message) {
+    const { handle, request } = message;
+    this.#watchHandle(message, () => this.#scheduler.runCall(JSON.stringify({ method: "closeTransaction", handle })));
     await this.#writeQueue.waitForStoredWrites();
-    if (this.#transactionWatches.has(handle)) return this.#scheduler.runCall(request);
+    if (this.#handleWatches.has(handle)) return this.#scheduler.runCall(request);
     return { error: formatError("Unavailable", "the tab was frozen before its transaction began") };
   }
 

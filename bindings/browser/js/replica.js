@@ -2,7 +2,8 @@
 
 import { Edit } from "./edit.js";
 import { encodeJson } from "./encoding.js";
-import { checkDefinedValues, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
+import { startFollowing } from "./following.js";
+import { checkDefinedValues, checkFunction, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
 import { runTransaction } from "./transaction.js";
 
 /** The options of `openReplica` in both environments. */
@@ -13,7 +14,6 @@ const WRITE_OPTIONS = ["mode", "basedOn", "transactionId", "background"];
 const WRITE_KINDS = ["write", "queue", "commit"];
 const CHECK_SETTINGS = Symbol();
 const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
-const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
 /** How long `close` waits for an owner to note that refusals were reported. */
 const REPORT_TIMEOUT_MS = 5000;
 
@@ -91,34 +91,30 @@ class Replica extends EventTarget {
 
   subscribe(options = {}) {
     checkOptions(options, ["onSync", "onError"]);
-    const controller = new AbortController();
-    this.#followVolume(options, controller.signal);
-    return { close: () => controller.abort() };
-  }
-
-  async #followVolume({ onSync = undefined, onError = undefined }, signal) {
-    const isActive = () => !signal.aborted && !this.#channel.isClosed();
-    // A listener that throws must not end the subscription.
-    const notify = (listener, value) => queueMicrotask(() => isActive() && listener?.(value));
-    const deliverReport = (report) => {
+    const { onSync, onError = () => {} } = options;
+    const onEvent = ({ report, error }) => {
+      // The status reports an outage.
+      if (error && !TRANSIENT_ERROR_KINDS.includes(error.kind)) onError(error);
+      if (!report || !onSync) return;
       this.#markRefusalsReported(report.conflicts);
       onSync(report);
     };
-    for (let delayMs = MIN_RETRY_DELAY_MS; isActive(); ) {
-      try {
-        const result = await this.#call({ method: "waitForSnapshot" }, "snapshotWait");
-        if (result && onSync) notify(deliverReport, result);
-        delayMs = MIN_RETRY_DELAY_MS;
-      } catch (error) {
-        // The status reports these, and the call has done its own backoff.
-        if (TRANSIENT_ERROR_KINDS.includes(error.kind)) delayMs = MIN_RETRY_DELAY_MS;
-        else notify(onError, error);
-        await new Promise((resolve) => setTimeout(resolve, delayMs));
-        delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
-      }
-    }
-    const failure = this.#channel.getFailure();
-    if (failure && !signal.aborted) onError?.(failure);
+    return this.#follow({ confirmedOnly: false }, onEvent, onError);
+  }
+
+  watch(sql, parameters, callback, options = {}) {
+    checkOptions(options, ["confirmedOnly", "onError"]);
+    checkFunction("callback", callback);
+    const { confirmedOnly = false, onError = (error) => console.error(`lazypage: a watch has failed: ${error.message}`) } = options;
+    const onEvent = ({ type, result, error }) => {
+      if (type === "rows") return error ? onError(error) : callback(result);
+    };
+    return this.#follow({ source: createSource(sql, parameters), confirmedOnly }, onEvent, onError);
+  }
+
+  #follow(fields, onEvent, onError) {
+    const createRequest = (handle) => encodeJson({ method: "follow", handle, ...fields, ...this.#settings });
+    return startFollowing(this.#channel, { isWatch: "source" in fields, createRequest, onEvent, onError });
   }
 
   async query(sql, parameters = [], options = {}) {

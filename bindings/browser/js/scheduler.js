@@ -5,37 +5,12 @@ import { Semaphore } from "./semaphore.js";
 
 /** Each holds a SQLite connection. */
 const MAX_FETCHING_READ_COUNT = 16;
-/** A subscription ends once no tab has asked for the next snapshot for this long. */
-const SUBSCRIPTION_IDLE_MS = 2000;
-
-/** Runs a task once after any number of requests, and never twice at a time. */
-class CoalescedTask {
-  #isRunning = false;
-  #isDue = false;
-
-  constructor(task) {
-    this.task = task;
-  }
-
-  async runSoon() {
-    this.#isDue = true;
-    if (this.#isRunning) return;
-    for (this.#isRunning = true; this.#isDue; await this.task()) this.#isDue = false;
-    this.#isRunning = false;
-  }
-}
 
 /** Each `run` method resolves to `{ result }` or `{ error }`, and rejects after a trap. */
 export class Scheduler {
   #fetchingReads = new Semaphore(MAX_FETCHING_READ_COUNT);
-  #writeFinisher = new CoalescedTask(() => this.runCall('{"method":"finishWrites"}'));
-  #snapshotWait;
-  #subscriptionTimer;
-  #isSubscribed = false;
-  #isUploading = false;
-  #isUploadDue = false;
-  /** An error that only one sync gets, and that the subscription must report. */
-  #unreportedError;
+  #isFinishingWrites = false;
+  #hasUnfinishedWrite = false;
   #isStopped = false;
 
   /** `startCall(request)` resolves to the reply. */
@@ -45,7 +20,6 @@ export class Scheduler {
 
   stop() {
     this.#isStopped = true;
-    clearTimeout(this.#subscriptionTimer);
   }
 
   runCall(request) {
@@ -60,40 +34,14 @@ export class Scheduler {
   }
 
   /** Stores the pages that follow the acknowledgements so far. */
-  finishWrites() {
-    return this.#writeFinisher.runSoon();
-  }
-
-  /** All tabs share one subscription. */
-  runSnapshotWait(request) {
-    clearTimeout(this.#subscriptionTimer);
-    this.#isSubscribed = true;
-    const unsubscribe = () => {
-      this.#isSubscribed = false;
-      this.runCall('{"method":"unsubscribe"}');
-    };
-    return (this.#snapshotWait ??= this.#waitForSnapshot(request).finally(() => {
-      this.#snapshotWait = undefined;
-      this.#subscriptionTimer = setTimeout(unsubscribe, SUBSCRIPTION_IDLE_MS);
-    }));
-  }
-
-  async #waitForSnapshot(request) {
-    const error = this.#unreportedError;
-    this.#unreportedError = undefined;
-    return error ? { error } : this.runCall(request);
-  }
-
-  /** Sends the outbox now, if a tab is subscribed. The subscription repeats a sync that fails. */
-  async uploadIfSubscribed() {
-    this.#isUploadDue = this.#isSubscribed;
-    if (this.#isUploading) return;
-    this.#isUploading = true;
-    while (this.#isUploadDue) {
-      this.#isUploadDue = false;
-      const { error } = await this.runCall('{"method":"upload"}');
-      if (error && JSON.parse(error).error === "VolumeRecreated") this.#unreportedError = error;
+  async finishWrites() {
+    this.#hasUnfinishedWrite = true;
+    if (this.#isFinishingWrites) return;
+    this.#isFinishingWrites = true;
+    while (this.#hasUnfinishedWrite) {
+      this.#hasUnfinishedWrite = false;
+      await this.runCall('{"method":"finishWrites"}');
     }
-    this.#isUploading = false;
+    this.#isFinishingWrites = false;
   }
 }

@@ -51,8 +51,4 @@ impl Caller for Tab {
             }
         }
     }
-
-    fn wait_for_wakeup(&self, timeout: Duration) {
-        wait_for_wakeup(timeout);
-    }
 }

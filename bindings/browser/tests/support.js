@@ -49,7 +49,7 @@ export const removeTypes = async (source) => (await transform(source, { loader: 
 
 /** Resolves to a script that puts the exports of the module `url`, with its imports, in the global `bundle`. */
 export async function bundleModule(url) {
-  const { outputFiles } = await build({ entryPoints: [fileURLToPath(url)], bundle: true, write: false, globalName: "bundle" });
+  const { outputFiles } = await build({ entryPoints: [fileURLToPath(url)], bundle: true, write: false, define: { "process.env.NODE_ENV": '"development"' }, globalName: "bundle" });
   return outputFiles[0].text;
 }
 
@@ -156,9 +156,17 @@ class Tab {
 
   /** Playwright keeps each page visible, which prevents freezing, through its own session only. */
   async freezePage() {
-    const session = this.page._connection.toImpl(this.page).delegate._mainFrameSession._client;
+    const session = this.#getOwnSession();
     await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
     await session.send("Page.setWebLifecycleState", { state: "frozen" });
+  }
+
+  async resumePage() {
+    await this.#getOwnSession().send("Page.setWebLifecycleState", { state: "active" });
+  }
+
+  #getOwnSession() {
+    return this.page._connection.toImpl(this.page).delegate._mainFrameSession._client;
   }
 
   /** Kills the tab's process, without any event in the page. */

@@ -23,6 +23,11 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::open::OpenReplica;
 
+/// The C library's allocator takes a seventh of a resident query's time.
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A queued call could be the one that the running calls wait for, so this must not be reached.
 /// The package limits the calls of each replica to about 100.
 const MAX_THREAD_COUNT: usize = 32_768;
@@ -82,10 +87,6 @@ struct RunningCall {
 impl Caller for RunningCall {
     fn report_stored(&self) {
         self.shared.send_message(self.id, "stored", String::new());
-    }
-
-    fn wait_for_wakeup(&self, timeout: Duration) {
-        std::thread::sleep(timeout.min(Duration::from_millis(100)));
     }
 }
 

@@ -129,3 +129,11 @@ test("a subscription follows other devices, uploads queued writes and reports th
   await waitUntil(() => status.lsn === 3 && status.queuedWriteCount === 0);
   assert.deepEqual(runSql("following", "SELECT value FROM counter"), [[6]]);
 });
+
+test("a watch keeps its process alive until it is closed", async () => {
+  const program = `
+    const { openReplica } = await import(${JSON.stringify(import.meta.resolve("lazypage"))});
+    const replica = await openReplica({ volume: "jobs", directory: "watching" });
+    const watch = replica.watch("SELECT id FROM job WHERE id = 9", [], ({ rows }) => (watch.close(), (process.exitCode = rows[0][0])));`;
+  await assert.rejects(promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]), { code: 9 });
+});

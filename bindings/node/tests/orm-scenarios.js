@@ -1,4 +1,4 @@
-// What an application does with Drizzle and Kysely. `orms.test.js` runs each scenario in Node.js and in Chromium.
+// What an application does with Drizzle and Kysely. `scenarios.test.js` runs each scenario in Node.js and in Chromium.
 //
 // A scenario gets two replicas of a volume with `SCHEMA`, and reports each result with its expected value to `expect`.
 

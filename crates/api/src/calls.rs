@@ -1,7 +1,5 @@
 //! The methods of the JavaScript `Replica`, in terms of the Rust one.
 
-use std::time::Duration;
-
 use lazypage_client::{ConnectionSettings, ReadOptions, Replica, json};
 use lazypage_core::{Result, error};
 use serde::Deserialize;
@@ -10,9 +8,6 @@ use serde_json::Value as Json;
 use crate::source::Source;
 use crate::write::{Write, parse_write_options};
 use crate::{Caller, Dispatcher};
-
-/// After this long, the subscribed tabs ask again, which shows that they are still open.
-const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -51,8 +46,6 @@ enum Call {
     ReleaseRefusal {
         transaction_id: String,
     },
-    /// A sync whose report no tab receives.
-    Upload,
     PinQuery {
         name: String,
         source: Source,
@@ -73,12 +66,21 @@ enum Call {
     DiscardWrite {
         transaction_id: String,
     },
-    WaitForSnapshot,
+    /// Adds a watch of `source`, or without one a subscription.
+    Follow {
+        handle: String,
+        source: Option<Source>,
+        confirmed_only: bool,
+    },
+    Unfollow {
+        handle: String,
+    },
+    WaitForEvents,
+    CloseEvents,
     /// A tab passes these refusals to the application. A reply alone may find its tab closed.
     MarkRefusalsReported {
         transaction_ids: Vec<String>,
     },
-    Unsubscribe,
     CheckSettings,
     GetStatus,
     /// Going offline waits for the pages that are on their way.
@@ -160,7 +162,6 @@ impl Dispatcher {
                 self.kept_refusals.lock().remove(&transaction_id.parse()?);
                 Ok(Json::Null)
             }
-            Call::Upload => replica.sync_before_write(&[]).map(|_| Json::Null),
             Call::PinQuery { name, source } => {
                 replica.pin_query(&name, &source.into_script()?).map(Json::from)
             }
@@ -187,15 +188,24 @@ impl Dispatcher {
             }
             Call::CheckSettings => Ok(Json::Null),
             Call::GetStatus => Ok(self.describe_status()),
-            Call::WaitForSnapshot => self.wait_for_snapshot(replica, caller),
+            Call::Follow { handle, source, confirmed_only } => {
+                let script = source.map(Source::into_script).transpose()?;
+                let query = script.map(|script| (script, ReadOptions { confirmed_only }));
+                self.followers.add_follower(replica, handle, query).map(Json::from)
+            }
+            Call::Unfollow { handle } => {
+                self.followers.remove_follower(&handle);
+                Ok(Json::Null)
+            }
+            Call::WaitForEvents => Ok(self.followers.wait_for_events()),
+            Call::CloseEvents => {
+                self.followers.close_stream();
+                Ok(Json::Null)
+            }
             Call::MarkRefusalsReported { transaction_ids } => {
                 let ids =
                     transaction_ids.iter().map(|id| id.parse()).collect::<Result<Vec<_>>>()?;
                 replica.mark_refusals_reported(&ids);
-                Ok(Json::Null)
-            }
-            Call::Unsubscribe => {
-                self.subscription.lock().take();
                 Ok(Json::Null)
             }
             Call::FinishWrites => {
@@ -203,22 +213,5 @@ impl Dispatcher {
                 Ok(Json::Null)
             }
         }
-    }
-
-    /// Returns the report of a sync, or null if none was due. A new subscription starts with a sync.
-    fn wait_for_snapshot(&self, replica: &Replica, caller: &dyn Caller) -> Result<Json> {
-        let (subscription, status) = (self.subscription.lock().take(), replica.get_status());
-        if status.is_offline {
-            caller.wait_for_wakeup(SNAPSHOT_WAIT_TIMEOUT);
-            return Ok(Json::Null);
-        }
-        let (report, subscription) = match subscription {
-            Some(mut subscription) if status.queued_write_count == 0 => {
-                (subscription.wait_without_delivery(SNAPSHOT_WAIT_TIMEOUT)?, subscription)
-            }
-            _ => (Some(replica.sync_without_delivery(&[])?), replica.subscribe()),
-        };
-        *self.subscription.lock() = Some(subscription);
-        Ok(report.as_ref().map(json::convert_sync_report).into())
     }
 }

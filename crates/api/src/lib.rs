@@ -9,20 +9,19 @@
 
 mod big_integers;
 mod calls;
+mod followers;
 mod source;
 mod transaction;
 mod write;
 
-use std::time::Duration;
-
-use lazypage_client::{Replica, Subscription, json};
+use lazypage_client::{Replica, json};
 use lazypage_core::{Error, Result, error};
-use parking_lot::Mutex;
 use serde_json::Value as Json;
 
 pub use crate::big_integers::MAX_SAFE_INTEGER;
 use crate::big_integers::{unwrap_big_integers, wrap_big_integers};
 pub use crate::calls::HandleSettings;
+use crate::followers::Followers;
 use crate::transaction::Transactions;
 use crate::write::KeptRefusals;
 
@@ -49,25 +48,21 @@ pub trait Caller {
     fn refresh_token(&self) -> bool {
         false
     }
-
-    /// Waits for at most `timeout`.
-    fn wait_for_wakeup(&self, timeout: Duration);
 }
 
 /// Runs the calls of one replica, and keeps the state that spans several of them.
 pub struct Dispatcher {
     transactions: Transactions,
     kept_refusals: KeptRefusals,
-    /// Absent while a call waits on it.
-    subscription: Mutex<Option<Subscription>>,
+    followers: Followers,
     replica: Replica,
 }
 
 impl Dispatcher {
     /// Dropping the dispatcher rolls its transactions back, and releases `replica`.
     pub fn new(replica: Replica) -> Self {
-        let (transactions, kept_refusals, subscription) = Default::default();
-        Self { transactions, kept_refusals, subscription, replica }
+        let (transactions, kept_refusals, followers) = Default::default();
+        Self { transactions, kept_refusals, followers, replica }
     }
 
     /// Returns the replica, with the default settings.

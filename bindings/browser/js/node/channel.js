@@ -6,6 +6,7 @@
 
 import { getEventListeners } from "node:events";
 import { LazypageError, decodeJson, formatError } from "../encoding.js";
+import { Followers } from "../followers.js";
 import { Scheduler } from "../scheduler.js";
 import { Semaphore } from "../semaphore.js";
 import { AddonCalls } from "./addon.js";
@@ -21,6 +22,7 @@ const UNLIMITED_METHODS = ["runStatements", "finishAttempt", "markRefusalsReport
 export class NativeChannel {
   #calls = new AddonCalls(() => this.#answerTokenRequest());
   #scheduler = new Scheduler((request) => this.#startCall(request));
+  #followers = new Followers((request) => this.#calls.startCall("startCall", request), (events) => this.#handleEvents(events));
   #localReads = new Semaphore(MAX_LOCAL_READ_COUNT);
   #writes = new Semaphore(MAX_WRITE_COUNT);
   #otherCalls = new Semaphore(MAX_OTHER_COUNT);
@@ -74,7 +76,9 @@ export class NativeChannel {
     return reply;
   }
 
-  #runCall({ kind, method, request, handle }) {
+  #runCall(message) {
+    if (this.#closing) return CLOSED_REPLY;
+    const { kind, method, request, handle } = message;
     const deadlineMs = performance.now() + this.callTimeoutMs;
     /** For a call that may have waited for its turn. */
     const startCall = (onStored) => {
@@ -82,17 +86,17 @@ export class NativeChannel {
       return { error: formatError("Unavailable", `earlier calls have delayed this one for ${this.callTimeoutMs} ms`) };
     };
     if (kind === "write" || kind === "queue") return this.#runWrite(kind, startCall);
-    if (kind === "commit") return this.#finishWrite(kind, this.#startCall(request));
+    if (kind === "commit") return this.#finishWrite(this.#startCall(request));
     if (kind === "begin") return this.#beginAttempt(handle, startCall);
     if (kind === "close") {
       this.#transactionHandles.delete(handle);
       return this.#startCall(JSON.stringify({ method: "closeTransaction", handle }));
     }
     if (kind === "read") return this.#scheduler.runRead(request, (localRequest) => this.#localReads.runTask(() => this.#startCall(localRequest)), startCall);
-    if (kind === "snapshotWait") return this.#scheduler.runSnapshotWait(request);
+    if (kind === "follow") return this.#followers.waitForEvents(message);
+    if (kind === "unfollow") return this.#followers.removeFollower(handle);
     if (kind === "status" || UNLIMITED_METHODS.includes(method)) return this.#startCall(request);
-    const reply = this.#otherCalls.runTask(startCall);
-    return kind === "edit" ? this.#finishWrite(kind, reply) : reply;
+    return this.#otherCalls.runTask(startCall);
   }
 
   async #startCall(request, onStored = undefined) {
@@ -108,15 +112,11 @@ export class NativeChannel {
       reply.then(onStored, onStored);
     };
     await this.#writeOrder.runTask(() => new Promise(storeWrite));
-    return this.#finishWrite(kind, reply);
+    return kind === "queue" ? reply : this.#finishWrite(reply);
   }
 
-  async #finishWrite(kind, pendingReply) {
+  async #finishWrite(pendingReply) {
     const reply = await pendingReply;
-    if (kind === "queue" || kind === "edit") {
-      this.#scheduler.uploadIfSubscribed();
-      return reply;
-    }
     // Closing takes the replica offline, which must not turn a commit into a queued write unnoticed.
     if (this.#closing && reply.result && JSON.parse(reply.result).status === "queued") {
       return { error: JSON.stringify({ error: "Unavailable", message: "the replica is closed; the write stays queued", is_queued: true }) };
@@ -154,6 +154,14 @@ export class NativeChannel {
     this.#calls.native?.finishTokenRefresh(this.#tokenFailure ? null : this.#token);
   }
 
+  #handleEvents(events) {
+    for (const { type, error } of events) {
+      if (type === "synced") this.#connectionError = null;
+      if (error?.error === "Unavailable") this.#connectionError = error.message;
+    }
+    this.#scheduleStatusReport();
+  }
+
   #scheduleStatusReport() {
     if (this.#closing || this.#statusTimer || getEventListeners(this.eventTarget, "change").length === 0) return;
     this.#statusTimer = setTimeout(() => this.#reportStatus(), STATUS_INTERVAL_MS);
@@ -182,6 +190,6 @@ export class NativeChannel {
     clearTimeout(this.#statusTimer);
     this.#scheduler.stop();
     this.#calls.native?.finishTokenRefresh(null);
-    return (this.#closing ??= this.#setOffline(true).then(() => this.#calls.close()));
+    return (this.#closing ??= Promise.all([this.#followers.stop(), this.#setOffline(true)]).then(() => this.#calls.close()));
   }
 }
