@@ -44,6 +44,9 @@ import lazypage
 class BindingDevice(Workload):
     """A device that uses the Python binding."""
 
+    # Whether the replica runs its watches also while no thread waits for them.
+    has_driver = False
+
     def __init__(self, config: DeviceConfig) -> None:
         super().__init__(config)
         self.open_replica(config.replica_directory)
@@ -471,7 +474,7 @@ class BindingDevice(Workload):
         while True:
             with self.recorder.record_call("read", confirmed_only=False, **fields) as event:
                 # The thread of another watch may have computed the result before this call.
-                if replica is not self.replica:
+                if replica is not self.replica or self.has_driver:
                     event["start"] = start_time
                 event.update(self.describe_result(sql, next(watch)))
             self.watched_rows[sql] = event.get("rows")

@@ -3,8 +3,9 @@
 
 Usage: check_promises.py BINARY_DIRECTORY DURATION_SECONDS SEED [options]
 
-BINARY_DIRECTORY contains `lazypage` and `liblazypage_sqlite.so`. The interpreter must have the
-`lazypage` wheel installed. Linux only. All servers listen on loopback.
+BINARY_DIRECTORY contains `lazypage`, `liblazypage_sqlite.so` and `liblazypage_nodejs.so`. The
+interpreter must have the `lazypage` wheel installed, and `node` must be on PATH. Linux only.
+All servers listen on loopback.
 
 Each device is a process with an on-disk replica, and appends every call and result to a JSON Lines
 history. Each write inserts its unique operation id into the table `journal`, so the final journal
@@ -80,6 +81,7 @@ REQUIRED_COUNTS = (
     "abandoned_write_uploaded",
     "acknowledgements checked",
     "applied in mode http",
+    "applied of workload nodejs_transaction",
     "bank totals checked",
     "finals compared with the model",
     "last changes of watches checked",

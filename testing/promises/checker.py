@@ -352,6 +352,15 @@ class VolumeChecker:
             if event["time"] < successor["time"] + (self.lease_seconds or 86400):
                 self.add_violation("EarlyOutcomeExpiry", f"created at LSN {first_lsn}", event)
 
+    def has_later_attempt(self, event: Event) -> bool:
+        """Returns whether a transaction's callback ran again, which may reuse the id of `event`."""
+        invocation = self.invocations.get(event["operation"], {})
+        return "attempt_group" in invocation and any(
+            other.get("attempt_group") == invocation["attempt_group"]
+            and other["time"] > invocation["time"]
+            for other in self.invocations.values()
+        )
+
     def check_outcomes(self, final: Event) -> None:
         """Checks that each reported outcome is true, and that each queued write has one."""
         log_lsns = {transaction_id: lsn for lsn, transaction_id in final["log"]}
@@ -377,7 +386,7 @@ class VolumeChecker:
                 self.check_outcome_expiry(event)
             if event["error"] == "PermissionDenied":
                 self.add_violation("RefusedForToken", "expected the state queued", event)
-            if event["error"] == "TransactionIdReused":
+            if event["error"] == "TransactionIdReused" and not self.has_later_attempt(event):
                 self.counts["competing resolutions checked"] += 1
                 if not (
                     self.resolutions[event["operation"]] and event["operation"] in self.commit_lsns

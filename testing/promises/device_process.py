@@ -12,6 +12,7 @@ from pathlib import Path
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
 from http_device import HttpDevice
+from nodejs_device import NodejsDevice
 from server_device import ServerDevice
 from watch_device import WatchDevice
 from workload import DeviceConfig
@@ -30,6 +31,9 @@ def run_device(config: DeviceConfig) -> None:
         os._exit(1)
 
     threading.excepthook = exit_on_exception
+    if config.role == "nodejs":
+        # It forks, so it precedes every thread. It ends with its Node.js process.
+        NodejsDevice(config).run_writer()
     threading.Thread(target=exit_with_parent, daemon=True).start()
     if config.role == "extension":
         ExtensionDevice(config).run_writer()

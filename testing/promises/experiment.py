@@ -40,6 +40,7 @@ from common import (
     wait_until,
 )
 from device_process import copy_directory_atomically, pause_process
+from nodejs_replica import assemble_package
 from workload import DeviceConfig, Recorder
 
 import lazypage
@@ -167,6 +168,7 @@ class Experiment:
         self.volumes = [*probes, contended, shared, quiet, managed]
         ports = [self.cluster.get_port(name) for name in NODES]
         self.relay = subprocess.Popen([sys.executable, sys.argv[0], "--relay", json.dumps(ports)])
+        assemble_package(self.options.binary_directory, self.directory / "package")
         # The role, volume, mean delay, access level, and the protocol of a slow link.
         roles = [("probe", volume, 0.1, "write", "") for volume in probes]
         roles += [
@@ -180,6 +182,8 @@ class Experiment:
             ("writer", managed, 0.03, "submit", "quic"),
             ("extension", shared, 0.1, "write", ""),
             ("extension", quiet, 0.4, "write", ""),
+            ("nodejs", contended, 0.1, "write", ""),
+            ("nodejs", shared, 0.1, "submit", "quic"),
             ("lease_reader", contended, 0, "read", "quic"),
             ("lease_reader", shared, 0, "read", ""),
             ("lease_reader", managed, 0, "read", ""),
@@ -344,7 +348,7 @@ class Experiment:
             candidates = [
                 (config, process)
                 for config, process in self.devices.values()
-                if config.role in ("writer", "extension")
+                if config.role in ("writer", "extension", "nodejs")
                 and Path(config.replica_directory, "state.0").exists()
             ]
             if not candidates:
