@@ -92,8 +92,13 @@ export class OwnerChannel {
     return this.#closing;
   }
 
+  /** Closes the handles of all tabs, releases the replica's leases and deletes its files. */
+  async deleteReplica(discardWrites) {
+    await this.sendCall({ kind: "delete", discardWrites }).finally(() => this.close());
+  }
+
   #startWorker() {
-    if (this.#worker || this.#closing) return;
+    if (this.#worker || this.#closing || this.#failure) return;
     this.#isWorkerStarting = true;
     this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     this.#worker.onerror = (event) => {
@@ -144,6 +149,10 @@ export class OwnerChannel {
   #handleBroadcast(data) {
     if (data.type === "state") this.#state.applyMessage(data);
     if (data.type === "change") this.onChange(decodeJson(data.status));
+    if (data.type === "deleted") {
+      for (const [callId, { message }] of this.#calls) if (message.kind === "delete") this.#settleCall({ callId, result: "null", error: undefined });
+      this.#fail({ error: "Unavailable", message: "the replica has been deleted" });
+    }
     if (data.type === "heartbeat") for (const callId of this.#calls.keys()) this.#restartTimer(callId);
     if (data.type === "owner" && data.epoch !== this.#epoch) {
       // The newest tab has the newest token. A worker misses the changes that are made while it loads.

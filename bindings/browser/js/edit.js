@@ -17,7 +17,7 @@ export class Edit {
   }
 
   async query(sql, parameters, options) {
-    return this.#recordRead(await this.#replica.query(sql, parameters, options));
+    return this.#recordRead(await this.#replica.query(sql, parameters, { ...options, readToken: true }));
   }
 
   async execute(sql, parameters, options) {

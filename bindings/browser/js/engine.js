@@ -41,6 +41,7 @@ export async function waitForCalls() {
 // The module imports the following functions.
 
 export const getRequest = (id) => calls.get(id).request;
+export const isDeletion = (id) => Boolean(calls.get(id).isDeletion);
 
 export function reportStored(id) {
   const call = calls.get(id);

@@ -8,13 +8,17 @@ const OPEN_RETRY_DELAY_MS = 25;
 /** How opening a file that another worker holds fails: by the standard, and in Safari. */
 const FILE_HELD_ERROR_NAMES = ["NoModificationAllowedError", "InvalidStateError"];
 
+/** Exists while a replica's files are being deleted, so that the next owner finishes that after a crash. */
+const DELETION_MARKER_NAME = "deleted";
+/** The directory of all replicas, and that of this one. */
+let parentDirectory, directory;
+
 /** Opens the replica's files. The previous owner's handles can outlive its lock by a few seconds. */
 export async function openFiles(replicaName, fileNames, timeoutMs) {
   const deadline = performance.now() + timeoutMs;
-  let directory = await navigator.storage.getDirectory();
-  for (const name of ["lazypage", encodeURIComponent(replicaName)]) {
-    directory = await directory.getDirectoryHandle(name, { create: true });
-  }
+  parentDirectory = await (await navigator.storage.getDirectory()).getDirectoryHandle("lazypage", { create: true });
+  directory = await parentDirectory.getDirectoryHandle(encodeURIComponent(replicaName), { create: true });
+  if ((await listEntryNames()).includes(DELETION_MARKER_NAME)) await emptyDirectory();
   for (const name of fileNames) {
     const file = await directory.getFileHandle(name, { create: true });
     while (!files.has(name)) {
@@ -31,6 +35,25 @@ export async function openFiles(replicaName, fileNames, timeoutMs) {
 export function closeFiles() {
   for (const file of files.values()) file.close();
   files.clear();
+}
+
+async function listEntryNames() {
+  const names = [];
+  for await (const name of directory.keys()) names.push(name);
+  return names;
+}
+
+async function emptyDirectory() {
+  for (const name of await listEntryNames()) if (name !== DELETION_MARKER_NAME) await directory.removeEntry(name);
+  await directory.removeEntry(DELETION_MARKER_NAME);
+}
+
+/** Closes the replica's files, and deletes them with their directory. */
+export async function deleteFiles() {
+  await directory.getFileHandle(DELETION_MARKER_NAME, { create: true });
+  closeFiles();
+  await emptyDirectory();
+  await parentDirectory.removeEntry(directory.name);
 }
 
 function accessFile(name, access) {

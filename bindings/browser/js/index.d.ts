@@ -295,7 +295,9 @@ export interface Replica extends EventTarget {
    */
   watch(sql: string | Script, parameters: Parameters, callback: (result: QueryResult) => void, options?: WatchOptions): { close(): void };
   /** Reads the snapshot plus the queued writes. It uses the network only for missing pages, in one round trip. */
-  query(sql: string | Script, parameters?: Parameters, options?: { confirmedOnly?: boolean }): Promise<QueryResult>;
+  query(sql: string | Script, parameters?: Parameters, options?: { confirmedOnly?: boolean; readToken?: true }): Promise<QueryResult>;
+  /** Without a read token, a short read in Node.js takes less time. */
+  query(sql: string | Script, parameters: Parameters, options: { confirmedOnly?: boolean; readToken: false }): Promise<Omit<QueryResult, "readToken">>;
   /** Runs the statements as one transaction, and commits it, or queues it while offline. */
   execute(sql: string | Script, parameters?: Parameters, options?: WriteOptions): Promise<WriteResult>;
   /** Like `execute`, but resolves once the write is durable on the device. A refusal stays in the outbox. */
@@ -327,6 +329,11 @@ export interface Replica extends EventTarget {
   setToken(token: string): void;
   /** Closes this handle, and fails its unanswered calls with `Unavailable`. Another tab takes over if this one owned the replica. */
   close(): Promise<void>;
+  /**
+   * Closes the replica in all tabs, releases its leases unless it is offline, and deletes its files. While the outbox has a write, it
+   * fails with `InvalidArgument` and the replica stays open, unless `discardWrites` is set. After any other error, this handle is closed.
+   */
+  delete(options?: { discardWrites?: boolean }): Promise<void>;
   /** Fires in every tab when the status has changed. */
   addEventListener(type: "change", listener: (event: CustomEvent<Status>) => void): void;
   addEventListener(type: string, listener: EventListenerOrEventListenerObject | null): void;
@@ -334,3 +341,22 @@ export interface Replica extends EventTarget {
 
 /** Opens or creates a replica, without using the network. A browser keeps it in OPFS, and is asked for persistent storage. */
 export function openReplica(options: OpenOptions | NodeOpenOptions): Promise<Replica>;
+
+/** SQL that runs on the servers, without a replica or a lease. */
+export interface Remote {
+  /** Reads a snapshot that has every commit which was acknowledged before the call. */
+  query(sql: string | Script, parameters?: Parameters): Promise<QueryResult>;
+  /**
+   * Runs the statements as one transaction, on the latest snapshot. Nothing is queued: after `Unavailable` or `Overloaded`, repeat
+   * the call with the error's `transactionId`. With the mode `script`, an UPDATE or DELETE of no row is a conflict.
+   */
+  execute(sql: string | Script, parameters?: Parameters, options?: Pick<QueueOptions, "basedOn" | "transactionId"> & { mode?: "script" }): Promise<WriteResult>;
+  setToken(token: string): void;
+  /** Waits for the running calls. */
+  close(): Promise<void>;
+}
+
+/** Only in Node.js. It does not use the network before the first call. */
+export function connectRemote(
+  options: Pick<NodeOpenOptions, "volume" | "configFile" | "endpoints" | "ca" | "token" | "refreshToken" | "timeoutMs">,
+): Promise<Remote>;

@@ -18,3 +18,7 @@ export async function openReplica(options) {
   // The volume is part of the name, so that no tab's call can reach another volume.
   return createReplica(options, (channelOptions) => new OwnerChannel({ ...channelOptions, name: JSON.stringify([volume, name]), mayQueue }));
 }
+
+export async function connectRemote() {
+  throw new LazypageError({ error: "Unsupported", message: "connectRemote needs Node.js; in a browser, use the HTTP API" });
+}

@@ -5,6 +5,7 @@ import { Callers, waitForAbort } from "./callers.js";
 import { extendRequest, formatError } from "./encoding.js";
 import { startCall, waitForCalls } from "./engine.js";
 import { Followers } from "./followers.js";
+import { deleteFiles } from "./host.js";
 import { Scheduler } from "./scheduler.js";
 import { WriteQueue } from "./write-queue.js";
 
@@ -24,6 +25,7 @@ export class Owner {
   #callers = new Callers();
   /** Aborting one closes its transaction, watch or subscription. By handle. */
   #handleWatches = new Map();
+  #deletion;
   #lastStatus;
   #statusTimer;
   #heartbeatTimer;
@@ -33,12 +35,12 @@ export class Owner {
   /** Resolves once `#isEngineOffline` is in effect. */
   #offlineChange = Promise.resolve();
 
-  /** `onTrap` is called after a trap, when the module's memory cannot be trusted. */
-  constructor(channel, state, timeoutMs, onTrap) {
+  /** `onEngineLoss` must replace the worker. It is called after a trap, and after a deletion that has failed. */
+  constructor(channel, state, timeoutMs, onEngineLoss) {
     this.channel = channel;
     this.state = state;
     this.timeoutMs = timeoutMs;
-    this.onTrap = onTrap;
+    this.onEngineLoss = onEngineLoss;
   }
 
   async open() {
@@ -49,7 +51,11 @@ export class Owner {
   }
 
   /** Ends the running calls without answering them, so that the tabs send them to the next owner. */
-  async close() {
+  close() {
+    return this.#deletion ?? this.#stopCalls();
+  }
+
+  async #stopCalls() {
     this.#isOpen = false;
     this.#scheduler.stop();
     this.#writeQueue.stop();
@@ -99,7 +105,7 @@ export class Owner {
       if (kind === "write" || kind === "commit") this.#scheduler.finishWrites();
     } catch (error) {
       this.#callers.sendReply(tabId, { epoch, callId, error: formatError("Internal", String(error)) });
-      this.onTrap();
+      this.onEngineLoss();
     } finally {
       if (--this.#runningCallCount === 0) clearInterval(this.#heartbeatTimer);
     }
@@ -108,6 +114,10 @@ export class Owner {
   async #runCall(message) {
     const { kind, request, firstSentAtMs } = message;
     if (kind === "write" || kind === "queue" || kind === "commit") return this.#runWrite(message);
+    if (kind === "delete") {
+      if (message.discardWrites || !this.#writeQueue.hasWaitingWrite()) return (this.#deletion = this.#deleteReplica(message));
+      return { error: formatError("InvalidArgument", "a write is waiting to enter the outbox; wait for it, or ask to discard the writes") };
+    }
     if (kind === "begin") return this.#beginAttempt(message);
     if (kind === "close" || kind === "unfollow") {
       this.#handleWatches.get(message.handle)?.abort();
@@ -125,6 +135,19 @@ export class Owner {
     // These are the errors of a resolution, retry or discard that has been applied already.
     if (error !== "Conflict" && error !== "InvalidArgument") return reply;
     return { error: formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`) };
+  }
+
+  /** After a success, this worker keeps the lock until its page has seen the message, so that no other creates new files. */
+  async #deleteReplica({ epoch, tabId, callId, discardWrites }) {
+    const request = JSON.stringify({ discardWrites, isOffline: this.#isOffline() });
+    await this.#stopCalls();
+    const { error } = await startCall(request, { isDeletion: true }).reply;
+    if (error) {
+      this.#callers.sendReply(tabId, { epoch, callId, error });
+      return this.onEngineLoss();
+    }
+    await deleteFiles();
+    this.channel.postMessage({ type: "deleted" });
   }
 
   /** Calls `closeHandle` when the tab closes its `handle`, or is itself closed or frozen. */

@@ -118,10 +118,13 @@ class Replica extends EventTarget {
   }
 
   async query(sql, parameters = [], options = {}) {
-    checkOptions(options, ["confirmedOnly"]);
+    checkOptions(options, ["confirmedOnly", "readToken"]);
     const source = createSource(sql, parameters);
-    const confirmedOnly = options.confirmedOnly ?? false;
-    return this.#channel.tryQuery?.(sql, parameters, confirmedOnly) ?? this.#call({ method: "query", source, confirmedOnly }, "read");
+    const [confirmedOnly, needsReadToken] = [options.confirmedOnly ?? false, options.readToken !== false];
+    const inlineResult = this.#channel.tryQuery?.(sql, parameters, confirmedOnly, needsReadToken);
+    if (inlineResult) return inlineResult;
+    const result = await this.#call({ method: "query", source, confirmedOnly }, "read");
+    return needsReadToken ? result : { ...result, readToken: null };
   }
 
   async execute(sql, parameters = [], options = {}) {
@@ -223,6 +226,13 @@ class Replica extends EventTarget {
   setToken(token) {
     checkString("token", token);
     this.#channel.updateState({ token });
+  }
+
+  async delete(options = {}) {
+    checkOptions(options, ["discardWrites"]);
+    const { discardWrites = false } = options;
+    await this.#call({ method: "checkDeletable", discardWrites });
+    await this.#channel.deleteReplica(discardWrites);
   }
 
   async close() {

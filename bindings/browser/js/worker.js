@@ -8,6 +8,7 @@
 //   heartbeat   The owner is still running calls.
 //   state       The token and the offline switch. Every worker keeps them, in case it becomes the owner.
 //   change      The owner's status has changed.
+//   deleted     The replica is deleted. Every tab closes its handle.
 //   tokenReply  Answers a `tokenRequest`.
 // A channel of the calling tab carries replies, and the `tokenRequest` of a write whose token has expired.
 // After a reply with `isRefusalKept`, the tab sends the call again: see `crates/api/src/write.rs`.
@@ -39,6 +40,7 @@ function startWorker({ name, tabId, settings, stateMessage }) {
       state.applyMessage(data);
       owner?.applyState();
     }
+    if (data.type === "deleted") close();
     if (data.type === "hello") owner?.announceOwnership();
     if (data.type === "call") owner?.handleCall(data);
     if (data.type === "tokenReply") owner?.handleTokenReply(data);

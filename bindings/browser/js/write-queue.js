@@ -62,6 +62,10 @@ export class WriteQueue {
     this.#isStopped = true;
   }
 
+  hasWaitingWrite() {
+    return Boolean(this.#lastWrite) || this.#unrecoveredRequests.length > 0;
+  }
+
   /** Resolves once every write so far is in the outbox or has failed. */
   async waitForStoredWrites() {
     await this.#lastWrite;

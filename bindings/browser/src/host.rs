@@ -70,6 +70,11 @@ impl DeviceStore for OpfsStore {
     fn open_file(&self, name: &str) -> Result<Box<dyn DeviceFile>> {
         Ok(Box::new(OpfsFile(name.to_owned())))
     }
+
+    /// The worker deletes them afterwards, since OPFS does that only asynchronously.
+    fn delete_files(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 struct OpfsFile(String);

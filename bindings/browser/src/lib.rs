@@ -22,6 +22,8 @@ use crate::transport::FetchTransport;
 extern "C" {
     #[wasm_bindgen(js_name = getRequest)]
     fn get_request(id: i32) -> String;
+    #[wasm_bindgen(js_name = isDeletion)]
+    fn is_deletion(id: i32) -> bool;
     #[wasm_bindgen(js_name = reportOutcome)]
     fn report_outcome(id: i32, is_error: bool, text: &str);
 }
@@ -77,9 +79,18 @@ pub fn has_engine_write(transaction_id: &str) -> bool {
 /// Runs one call. Only this export may wait, and it must be started as a coroutine.
 #[unsafe(export_name = "runCall")]
 extern "C" fn run_call(id: i32) {
-    let result = get_engine().dispatcher.run_call(&get_request(id), &Tab { call_id: id });
+    let result = match is_deletion(id) {
+        true => delete_replica(&get_request(id)).map(|()| "null".to_owned()).map_err(format_error),
+        false => get_engine().dispatcher.run_call(&get_request(id), &Tab { call_id: id }),
+    };
     let (Ok(text) | Err(text)) = &result;
     report_outcome(id, result.is_err(), text);
+}
+
+/// Closes the replica, and releases its leases. No other call may be running.
+fn delete_replica(request: &str) -> Result<()> {
+    let dispatcher = ENGINE.lock().take().and_then(|engine| Arc::into_inner(engine.dispatcher));
+    dispatcher.expect("the owner has ended all calls").delete_replica(request)
 }
 
 #[derive(Clone)]

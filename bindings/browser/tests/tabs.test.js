@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import test from "node:test";
-import { Browser, createVolume, runSql, waitUntil } from "./support.js";
+import { Browser, createVolume, runLazypage, runSql, waitUntil } from "./support.js";
 
 const LOG = "CREATE TABLE log (entry); CREATE TABLE counter (value); INSERT INTO counter VALUES (0)";
 const APPEND = "INSERT INTO log VALUES (:entry); UPDATE counter SET value = value + 1";
@@ -110,4 +110,29 @@ test("the manual's example runs", async (context) => {
     await import(URL.createObjectURL(new Blob([module], { type: "text/javascript" })));
   }, module);
   assert.deepEqual(runSql("jobs", "SELECT status FROM job WHERE id = 42"), [["done"]]);
+});
+
+test("deleting a replica closes its tabs, and leaves no file and no lease", async (context) => {
+  createVolume("deleted", "CREATE TABLE note (body)");
+  const browser = await Browser.start(context);
+  const [owner, tab] = [await browser.openTab("deleted"), await browser.openTab("deleted")];
+  await owner.page.evaluate(() => new Promise((resolve) => replica.watch("SELECT body FROM note", [], resolve)));
+  await tab.call("setOffline", true);
+  await tab.call("queue", "INSERT INTO note VALUES ('unsent')");
+  await assert.rejects(tab.call("delete"), { kind: "InvalidArgument" });
+  await tab.call("setOffline", false);
+  await waitUntil(async () => (await tab.call("getStatus")).queuedWriteCount === 0);
+  const countLeases = () => runLazypage("lease", "list", "deleted").leases.length;
+  const leaseCount = countLeases();
+  await tab.call("delete");
+  for (const each of [owner, tab]) await assert.rejects(each.call("getStatus"), { kind: "Unavailable" });
+  assert.ok(countLeases() < leaseCount);
+  const directoryNames = await tab.page.evaluate(async () => Array.fromAsync((await (await navigator.storage.getDirectory()).getDirectoryHandle("lazypage")).keys()));
+  assert.deepEqual(directoryNames, []);
+
+  await owner.openReplica();
+  await owner.call("queue", "INSERT INTO note VALUES ('discarded')", [], { mode: "script" });
+  await owner.call("delete", { discardWrites: true });
+  await owner.openReplica();
+  assert.deepEqual([await owner.call("listOutbox"), await owner.readRows("SELECT body FROM note")], [[], [["unsent"]]]);
 });

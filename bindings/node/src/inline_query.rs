@@ -12,7 +12,7 @@ use napi::bindgen_prelude::{
 use napi::{Env, JsValue, ValueType, sys};
 use napi_derive::napi;
 
-use crate::NativeReplica;
+use crate::NativeVolume;
 
 /// A whole number from `-INTEGER_LIMIT` to below this is bound as an integer.
 const INTEGER_LIMIT: f64 = (1u64 << 63) as f64;
@@ -53,16 +53,20 @@ fn convert_value(env: &Env, value: &Value) -> napi::Result<sys::napi_value> {
 }
 
 /// The arguments of `createResult`. One call with all values is faster than a call to store each.
-pub struct ResultArguments(QueryResult);
+pub struct ResultArguments {
+    result: QueryResult,
+    has_read_token: bool,
+}
 
 impl JsValuesTupleIntoVec for ResultArguments {
     fn into_vec(self, env: sys::napi_env) -> napi::Result<Vec<sys::napi_value>> {
-        let (env, QueryResult { rows, read_token, view, .. }) = (&Env::from_raw(env), self.0);
+        let (env, QueryResult { rows, read_token, view, .. }) = (&Env::from_raw(env), self.result);
         let column_count = rows.columns.len();
         let counts =
             [view.included_write_count, view.missing_write_count, view.assumed_write_count];
         let mut arguments = Vec::with_capacity(6 + column_count * (1 + rows.rows.len()));
-        arguments.push(read_token.to_string().into_unknown(env)?.raw());
+        arguments
+            .push(self.has_read_token.then(|| read_token.to_string()).into_unknown(env)?.raw());
         arguments.push((view.snapshot.id.lsn as f64).into_unknown(env)?.raw());
         for count in counts.into_iter().chain([column_count]) {
             arguments.push((count as u32).into_unknown(env)?.raw());
@@ -78,7 +82,7 @@ impl JsValuesTupleIntoVec for ResultArguments {
 }
 
 #[napi]
-impl NativeReplica {
+impl NativeVolume {
     /// Returns the result of `create_result`, or null. `parameters` are positional unless they have `names`.
     #[napi(catch_unwind)]
     pub fn try_query<'env>(
@@ -87,6 +91,7 @@ impl NativeReplica {
         parameters: Vec<Unknown>,
         names: Option<Vec<String>>,
         confirmed_only: bool,
+        needs_read_token: bool,
         create_result: Function<'env, ResultArguments, Unknown<'env>>,
     ) -> napi::Result<Option<Unknown<'env>>> {
         let run_query = || {
@@ -94,12 +99,18 @@ impl NativeReplica {
                 parameters.into_iter().map(parse_parameter).collect::<Option<_>>()?;
             let mut script = parse_script(&sql, if names.is_some() { &[] } else { &values });
             script.parameters = names.into_iter().flatten().zip(values).collect();
-            let replica = self.0.get_replica().ok()?;
-            let result =
-                replica.handle.try_query_script(&script, ReadOptions { confirmed_only })?;
+            let volume = self.0.get_volume().ok()?;
+            let replica = &volume.get_replica().ok()?.handle;
+            let result = replica.try_query_script(
+                &script,
+                ReadOptions { confirmed_only },
+                needs_read_token,
+            )?;
             let is_text_invalid = |value| matches!(value, &Value::NonUtf8Text(_));
             (!result.rows.rows.iter().flatten().any(is_text_invalid)).then_some(result)
         };
-        run_query().map(|result| create_result.call(ResultArguments(result))).transpose()
+        let arguments =
+            run_query().map(|result| ResultArguments { result, has_read_token: needs_read_token });
+        arguments.map(|arguments| create_result.call(arguments)).transpose()
     }
 }

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lazypage_api::{Caller, format_error};
+use lazypage_api::{Caller, format_error, run_remote_call};
 use lazypage_client::{Result, TokenRefresher};
 use lazypage_core::error;
 use napi::Status;
@@ -21,7 +21,7 @@ use napi_derive::napi;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::open::OpenReplica;
+use crate::open::OpenVolume;
 
 /// The C library's allocator takes a seventh of a resident query's time.
 #[cfg(feature = "mimalloc")]
@@ -49,7 +49,7 @@ fn get_thread_pool() -> napi::Result<&'static Runtime> {
 struct Shared {
     listener: MessageListener,
     /// Present between `open` and `close`.
-    replica: Mutex<Option<Arc<OpenReplica>>>,
+    volume: Mutex<Option<Arc<OpenVolume>>>,
     /// Ends the running token refresh, with the new token if there is one.
     token_sender: Mutex<Option<SyncSender<Option<String>>>>,
 }
@@ -60,8 +60,8 @@ impl Shared {
         self.listener.call(message, ThreadsafeFunctionCallMode::NonBlocking);
     }
 
-    fn get_replica(&self) -> Result<Arc<OpenReplica>> {
-        self.replica.lock().clone().ok_or_else(|| error!(Unavailable, "the replica is closed"))
+    fn get_volume(&self) -> Result<Arc<OpenVolume>> {
+        self.volume.lock().clone().ok_or_else(|| error!(Unavailable, "the replica is closed"))
     }
 
     /// Returns a refresher that asks the application, and waits for at most `timeout`.
@@ -90,16 +90,16 @@ impl Caller for RunningCall {
     }
 }
 
-/// One replica. Each method with a `call_id` ends with a message of the type `result` or `error`.
+/// One volume, with or without a replica. Each method with a `call_id` ends with a message of the type `result` or `error`.
 #[napi]
-pub struct NativeReplica(Arc<Shared>);
+pub struct NativeVolume(Arc<Shared>);
 
 #[napi]
-impl NativeReplica {
+impl NativeVolume {
     #[napi(constructor)]
     pub fn new(listener: MessageListener) -> Self {
-        let (replica, token_sender) = Default::default();
-        Self(Arc::new(Shared { listener, replica, token_sender }))
+        let (volume, token_sender) = Default::default();
+        Self(Arc::new(Shared { listener, volume, token_sender }))
     }
 
     /// `settings` is the JSON text of [`open::Settings`].
@@ -107,8 +107,8 @@ impl NativeReplica {
     pub fn open(&self, call_id: u32, settings: String) -> napi::Result<()> {
         self.spawn_call(call_id, move |RunningCall { shared, .. }| {
             let create_refresher = |timeout| shared.create_token_refresher(timeout);
-            let replica = OpenReplica::open(&settings, create_refresher).map_err(format_error)?;
-            *shared.replica.lock() = Some(Arc::new(replica));
+            let volume = OpenVolume::open(&settings, create_refresher).map_err(format_error)?;
+            *shared.volume.lock() = Some(Arc::new(volume));
             Ok("null".to_owned())
         })
     }
@@ -117,23 +117,38 @@ impl NativeReplica {
     #[napi(catch_unwind)]
     pub fn start_call(&self, call_id: u32, request: String) -> napi::Result<()> {
         self.spawn_call(call_id, move |call| {
-            call.shared.get_replica().map_err(format_error)?.dispatcher.run_call(&request, call)
+            let volume = call.shared.get_volume().map_err(format_error)?;
+            volume.get_replica().map_err(format_error)?.dispatcher.run_call(&request, call)
         })
     }
 
-    /// Closes the replica's files. No call may be running.
+    /// Starts a call of SQL without a replica.
     #[napi(catch_unwind)]
-    pub fn close(&self, call_id: u32) -> napi::Result<()> {
+    pub fn start_remote_call(&self, call_id: u32, request: String) -> napi::Result<()> {
+        self.spawn_call(call_id, move |call| {
+            let volume = call.shared.get_volume().map_err(format_error)?;
+            run_remote_call(&volume.client, &volume.name, &request)
+        })
+    }
+
+    /// Closes the replica's files. No call may be running. With `deletion`, the request of
+    /// `Dispatcher::delete_replica`, it also deletes them.
+    #[napi(catch_unwind)]
+    pub fn close(&self, call_id: u32, deletion: Option<String>) -> napi::Result<()> {
         self.spawn_call(call_id, |call| {
-            let replica = call.shared.replica.lock().take();
-            drop(replica);
-            Ok("null".to_owned())
+            let volume = call.shared.volume.lock().take().and_then(Arc::into_inner);
+            let result = match (volume, deletion) {
+                (Some(volume), Some(deletion)) => volume.delete_replica(&deletion),
+                (None, Some(_)) => Err(error!(ReplicaLocked, "a call is still using the replica")),
+                (_, None) => Ok(()),
+            };
+            result.map(|()| "null".to_owned()).map_err(format_error)
         })
     }
 
     #[napi(catch_unwind)]
     pub fn set_token(&self, token: String) {
-        self.0.get_replica().iter().for_each(|replica| replica.client.set_token(&token));
+        self.0.get_volume().iter().for_each(|volume| volume.client.set_token(&token));
     }
 
     /// Answers a message of the type `tokenRequest`.

@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { existsSync } from "node:fs";
 import test from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
-import { openReplica } from "lazypage";
-import { readClusterConfig } from "../../browser/example/serve.js";
+import { connectRemote, openReplica } from "lazypage";
+import { readClusterConfig, runLazypage } from "../../browser/example/serve.js";
 import { Proxy, createToken, createVolume, openTestReplica, readRows, runSql, waitUntil } from "./support.js";
 
 const SCHEMA = "CREATE TABLE counter (value); INSERT INTO counter VALUES (0); CREATE TABLE log (entry UNIQUE)";
@@ -136,4 +137,35 @@ test("a watch keeps its process alive until it is closed", async () => {
     const replica = await openReplica({ volume: "jobs", directory: "watching" });
     const watch = replica.watch("SELECT id FROM job WHERE id = 9", [], ({ rows }) => (watch.close(), (process.exitCode = rows[0][0])));`;
   await assert.rejects(promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]), { code: 9 });
+});
+
+test("deleting a replica releases its leases, and drops no write unless told to", async (context) => {
+  runLazypage("volume", "create", "node-deleted");
+  const replica = await openTestReplica(context, "node-deleted", { directory: "deleted" });
+  await replica.execute(SCHEMA);
+  await replica.sync();
+  await replica.queue("UPDATE counter SET value = 1");
+  await assert.rejects(replica.delete(), { kind: "InvalidArgument" });
+  assert.deepEqual(await readRows(replica, "SELECT value FROM counter"), [[1]]);
+  const countLeases = () => runLazypage("lease", "list", "node-deleted").leases.length;
+  assert.notEqual(countLeases(), 0);
+  await replica.delete({ discardWrites: true });
+  assert.deepEqual([countLeases(), existsSync("deleted")], [0, false]);
+  assert.deepEqual(runSql("node-deleted", "SELECT value FROM counter"), [[0]]);
+});
+
+test("SQL without a replica takes no lease, checks read tokens, and applies an id once", async (context) => {
+  runLazypage("volume", "create", "node-remote");
+  const remote = await connectRemote({ volume: "node-remote" });
+  context.after(() => remote.close());
+  await remote.execute(SCHEMA);
+  const { readToken } = await remote.query("SELECT value FROM counter");
+  const [increment, transactionId] = ["UPDATE counter SET value = value + ?", crypto.randomUUID()];
+  const results = await Promise.all(listNumbers(100).map((index) => remote.execute(increment, [1], index > 97 ? { transactionId } : {})));
+  assert.deepEqual(new Set(results.map(({ changedRowCount }) => changedRowCount)), new Set([1]));
+  await assert.rejects(remote.execute(increment, [1], { basedOn: readToken }), { kind: "Conflict" });
+  assert.deepEqual(await readRows(remote, "SELECT value, :blob FROM counter", { blob: Uint8Array.of(7) }), [[98, Uint8Array.of(7)]]);
+  assert.deepEqual(runLazypage("lease", "list", "node-remote").leases, []);
+  await remote.close();
+  await assert.rejects(remote.query("SELECT 1"), { kind: "Unavailable" });
 });

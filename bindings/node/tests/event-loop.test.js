@@ -46,6 +46,8 @@ test("a read on the event loop equals the same read on a thread", async (context
     const expected = describeResult(await replica.query({ statements: [{ sql, parameters: [value] }] }));
     for (const parameters of [[value], { value }]) assert.deepEqual(describeResult(await runInline(() => replica.query(sql, parameters))), expected);
   }
+  const { rows, readToken } = await runInline(() => replica.query("SELECT id FROM job WHERE id = 1", [], { readToken: false }));
+  assert.deepEqual([rows, readToken], [[[1]], null]);
   for (const value of [NaN, undefined, 2n ** 63n, "\ud800", new Date(), new Map(), [1], new Float32Array(1)]) {
     await assert.rejects(replica.query(sql, [value]), { kind: "InvalidArgument" });
   }

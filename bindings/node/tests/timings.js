@@ -8,7 +8,7 @@ import { openReplica } from "lazypage";
 import { runLazypage } from "../../browser/example/serve.js";
 
 const Database = createRequire(import.meta.url)(process.argv[2]);
-const [BLOCK_COUNT, TECHNICIAN_COUNT] = [15, 100];
+const [BLOCK_COUNT, TECHNICIAN_COUNT] = [9, 100];
 /** The name, the SQL and the reads in a block. Each parameter is below `TECHNICIAN_COUNT`. */
 const READS = [
   ["1 row", "SELECT id, status, note FROM job WHERE id = ?", 20_000],
@@ -32,14 +32,14 @@ const databases = ["delete", "wal"].map((journalMode) => {
   database.pragma(`journal_mode = ${journalMode}`);
   return database;
 });
-console.log("median µs of CPU time per read: lazypage, better-sqlite3 by default, better-sqlite3 in WAL mode");
+console.log("median µs of CPU time per read: lazypage; without a read token; better-sqlite3 with arrays; with objects; in WAL mode with arrays");
 for (const [name, sql, readCount] of READS) {
-  const statements = databases.map((database) => database.prepare(sql).raw());
+  const statements = [databases[0].prepare(sql).raw(), databases[0].prepare(sql), databases[1].prepare(sql).raw()];
   for (let key = 0; key < TECHNICIAN_COUNT; key += 1) assert.deepEqual((await replica.query(sql, [key])).rows, statements[0].all(key));
   const blocks = [
-    async () => {
-      for (let index = 0; index < readCount; index += 1) await replica.query(sql, [index % TECHNICIAN_COUNT]);
-    },
+    ...[{}, { readToken: false }].map((options) => async () => {
+      for (let index = 0; index < readCount; index += 1) await replica.query(sql, [index % TECHNICIAN_COUNT], options);
+    }),
     ...statements.map((statement) => () => {
       for (let index = 0; index < readCount; index += 1) statement.all(index % TECHNICIAN_COUNT);
     }),
@@ -49,6 +49,6 @@ for (const [name, sql, readCount] of READS) {
     for (const [index, runBlock] of blocks.entries()) samples[index].push(await measureCpuUs(readCount, runBlock));
   }
   const medians = samples.map((values) => values.sort((left, right) => left - right)[BLOCK_COUNT >> 1]);
-  console.log(name.padEnd(16), medians.map((median) => median.toFixed(1).padStart(9)).join(""), `  ratios ${medians.slice(1).map((median) => (medians[0] / median).toFixed(2))}`);
+  console.log(name.padEnd(16), medians.map((median) => median.toFixed(1).padStart(9)).join(""));
 }
 await replica.close();

@@ -1,6 +1,6 @@
 //! The methods of the JavaScript `Replica`, in terms of the Rust one.
 
-use lazypage_client::{ConnectionSettings, ReadOptions, Replica, json};
+use lazypage_client::{ConnectionSettings, DeleteOptions, ReadOptions, Replica, json};
 use lazypage_core::{Result, error};
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -83,6 +83,10 @@ enum Call {
     },
     CheckSettings,
     GetStatus,
+    /// Fails if the outbox prevents the deletion of the replica.
+    CheckDeletable {
+        discard_writes: bool,
+    },
     /// Going offline waits for the pages that are on their way.
     SetOffline {
         is_offline: bool,
@@ -187,6 +191,9 @@ impl Dispatcher {
                 Ok(Json::Null)
             }
             Call::CheckSettings => Ok(Json::Null),
+            Call::CheckDeletable { discard_writes } => replica
+                .check_deletable(DeleteOptions { discards_writes: discard_writes })
+                .map(Json::from),
             Call::GetStatus => Ok(self.describe_status()),
             Call::Follow { handle, source, confirmed_only } => {
                 let script = source.map(Source::into_script).transpose()?;

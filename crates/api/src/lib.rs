@@ -10,11 +10,13 @@
 mod big_integers;
 mod calls;
 mod followers;
+#[cfg(feature = "native")]
+mod remote;
 mod source;
 mod transaction;
 mod write;
 
-use lazypage_client::{Replica, json};
+use lazypage_client::{DeleteOptions, Replica, json};
 use lazypage_core::{Error, Result, error};
 use serde_json::Value as Json;
 
@@ -22,6 +24,8 @@ pub use crate::big_integers::MAX_SAFE_INTEGER;
 use crate::big_integers::{unwrap_big_integers, wrap_big_integers};
 pub use crate::calls::HandleSettings;
 use crate::followers::Followers;
+#[cfg(feature = "native")]
+pub use crate::remote::run_remote_call;
 use crate::transaction::Transactions;
 use crate::write::KeptRefusals;
 
@@ -50,6 +54,14 @@ pub trait Caller {
     }
 }
 
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Deletion {
+    discard_writes: bool,
+    /// The application's own offline switch.
+    is_offline: bool,
+}
+
 /// Runs the calls of one replica, and keeps the state that spans several of them.
 pub struct Dispatcher {
     transactions: Transactions,
@@ -74,6 +86,16 @@ impl Dispatcher {
     pub fn run_call(&self, request: &str, caller: &dyn Caller) -> Result<String, String> {
         let result = parse_json(request).and_then(|request| self.run_request(request, caller));
         result.map(format_json).map_err(format_error)
+    }
+
+    /// Releases the replica's leases, and deletes its files. `request` is JSON text with `discardWrites` and
+    /// `isOffline`. The caller must have ended all calls, which it does by going offline.
+    pub fn delete_replica(self, request: &str) -> Result<()> {
+        let (Deletion { discard_writes, is_offline }, replica) =
+            (parse_json(request)?, self.replica.clone());
+        drop(self);
+        replica.set_offline(is_offline);
+        replica.delete(DeleteOptions { discards_writes: discard_writes })
     }
 
     /// Returns the result of the method `getStatus`, without waiting for the network.

@@ -12,7 +12,8 @@ const isQuery = (sql) => /^\s*select\b/i.test(sql) || (/^\s*with\b/i.test(sql) &
 
 /** Resolves to the result of `sql`. Outside a transaction, a write commits in `mode`. */
 export async function runStatement(source, sql, parameters, mode) {
-  if (isQuery(sql)) return source.query(sql, parameters);
+  // An edit takes its tokens nevertheless.
+  if (isQuery(sql)) return source.query(sql, parameters, { readToken: false });
   const result = await source.execute(sql, parameters, { mode, retry: true });
   if (result.changedRowCount !== null && !result.isTruncated) return result;
   const { status, transactionId } = result;

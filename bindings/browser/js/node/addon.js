@@ -22,12 +22,17 @@ export class AddonCalls {
   #lastCallId = 0;
   /** Keeps the process alive while a call runs, since the addon's messages do not. */
   #keepAliveTimer;
+  #refreshToken;
+  #token;
+  /** The `cause` of the last refresh, if that has failed. */
+  #tokenFailure;
 
-  /** `onTokenRequest` must lead to a call of `native.finishTokenRefresh`. */
-  constructor(onTokenRequest) {
+  /** `refreshToken`, if given, must lead to a call of `setToken`. */
+  constructor(refreshToken) {
+    this.#refreshToken = refreshToken;
     addon ??= loadAddon();
-    this.native = new addon.NativeReplica((callId, type, text) => {
-      if (type === "tokenRequest") return void onTokenRequest();
+    this.native = new addon.NativeVolume((callId, type, text) => {
+      if (type === "tokenRequest") return void this.#answerTokenRequest();
       const call = this.#calls.get(callId);
       call.onStored?.();
       if (type === "stored") return;
@@ -51,12 +56,32 @@ export class AddonCalls {
     return (call.reply = new Promise((resolve) => (call.resolve = resolve)));
   }
 
-  /** Waits for the running calls, and closes the replica's files. */
-  async close() {
+  /** `bindings/node/src/open.rs` describes `settings`. */
+  open(settings) {
+    return this.startCall("open", JSON.stringify({ ...settings, canRefreshToken: Boolean(this.#refreshToken) }));
+  }
+
+  setToken(token) {
+    this.native?.setToken((this.#token = token));
+  }
+
+  async #answerTokenRequest() {
+    this.#tokenFailure = await this.#refreshToken().then(() => undefined, (cause) => ({ cause }));
+    this.native?.finishTokenRefresh(this.#tokenFailure ? null : this.#token);
+  }
+
+  /** Returns the exception for the decoded `error` of a call. */
+  createError(error) {
+    return new LazypageError({ ...error, ...(error.error === "TokenExpired" && this.#tokenFailure) });
+  }
+
+  /** Waits for the running calls, and closes the replica's files. With `deletion`, it also deletes them. Resolves to that reply. */
+  async close(deletion = undefined) {
     while (this.#calls.size > 0) await Promise.all([...this.#calls.values()].map((call) => call.reply));
-    await this.startCall("close");
+    const reply = await this.startCall("close", JSON.stringify(deletion));
     clearInterval(this.#keepAliveTimer);
     // The addon holds the listener, which holds this object.
     this.native = undefined;
+    return reply;
   }
 }

@@ -5,7 +5,7 @@
 // - Calls that wait for the network never occupy all threads of reads, or of an open transaction.
 
 import { getEventListeners } from "node:events";
-import { LazypageError, decodeJson, formatError } from "../encoding.js";
+import { decodeJson, formatError } from "../encoding.js";
 import { Followers } from "../followers.js";
 import { Scheduler } from "../scheduler.js";
 import { Semaphore } from "../semaphore.js";
@@ -20,7 +20,7 @@ const CLOSED_REPLY = { error: formatError("Unavailable", "the replica is closed"
 const UNLIMITED_METHODS = ["runStatements", "finishAttempt", "markRefusalsReported", "listOutbox"];
 
 export class NativeChannel {
-  #calls = new AddonCalls(() => this.#answerTokenRequest());
+  #calls;
   #scheduler = new Scheduler((request) => this.#startCall(request));
   #followers = new Followers((request) => this.#calls.startCall("startCall", request), (events) => this.#handleEvents(events));
   #localReads = new Semaphore(MAX_LOCAL_READ_COUNT);
@@ -35,24 +35,24 @@ export class NativeChannel {
   #opening;
   /** Resolves once the latest change of the offline switch is in effect. Absent if it is now. */
   #offlineChange;
-  #token;
-  #tokenFailure;
+  #isOffline;
   #connectionError = null;
   #lastStatus;
   #statusTimer;
   #closing;
 
   /** `replica.js` describes the options. */
-  constructor({ settings, handleSettings, state, callTimeoutMs, refreshToken, onChange, eventTarget }) {
+  constructor({ settings, directory, handleSettings, state: { token, isOffline }, callTimeoutMs, refreshToken, onChange, eventTarget }) {
     this.callTimeoutMs = callTimeoutMs;
-    this.refreshToken = refreshToken;
     this.onChange = onChange;
     this.eventTarget = eventTarget;
-    this.#opening = this.#calls.startCall("open", JSON.stringify({ ...settings, ...state, handleSettings, canRefreshToken: Boolean(refreshToken) }));
+    this.#isOffline = isOffline;
+    this.#calls = new AddonCalls(refreshToken);
+    this.#opening = this.#calls.open({ ...settings, token, replica: { directory, cacheBytes: settings.cacheBytes, isOffline, handleSettings } });
   }
 
-  tryQuery(sql, parameters, confirmedOnly) {
-    return this.#closing || this.#offlineChange ? undefined : tryInlineQuery(this.#calls.native, sql, parameters, confirmedOnly);
+  tryQuery(sql, parameters, confirmedOnly, needsReadToken) {
+    return this.#closing || this.#offlineChange ? undefined : tryInlineQuery(this.#calls.native, sql, parameters, confirmedOnly, needsReadToken);
   }
 
   /** Resolves to the decoded result of the call `message`. */
@@ -62,7 +62,7 @@ export class NativeChannel {
     if (message.kind !== "status") this.#scheduleStatusReport();
     if (error) {
       if (value.error === "Unavailable" && !this.#closing) this.#connectionError = value.message;
-      throw new LazypageError({ ...value, ...(value.error === "TokenExpired" && this.#tokenFailure) });
+      throw this.#calls.createError(value);
     }
     if (message.kind === "status") return { ...value, connectionError: this.#connectionError };
     if (value?.committed || value?.status === "committed" || value?.pagesFetched) this.#connectionError = null;
@@ -136,8 +136,8 @@ export class NativeChannel {
   /** Changes the token or the offline switch. */
   updateState({ token = undefined, isOffline = undefined }) {
     if (this.#closing) return;
-    if (token !== undefined) this.#calls.native.setToken((this.#token = token));
-    if (isOffline !== undefined) this.#setOffline(isOffline).then(() => this.#scheduleStatusReport());
+    if (token !== undefined) this.#calls.setToken(token);
+    if (isOffline !== undefined) this.#setOffline((this.#isOffline = isOffline)).then(() => this.#scheduleStatusReport());
   }
 
   #setOffline(isOffline) {
@@ -147,11 +147,6 @@ export class NativeChannel {
     };
     const change = (this.#offlineChange ?? Promise.resolve()).then(applyChange);
     return (this.#offlineChange = change);
-  }
-
-  async #answerTokenRequest() {
-    this.#tokenFailure = await this.refreshToken().then(() => undefined, (cause) => ({ cause }));
-    this.#calls.native?.finishTokenRefresh(this.#tokenFailure ? null : this.#token);
   }
 
   #handleEvents(events) {
@@ -186,10 +181,21 @@ export class NativeChannel {
   }
 
   /** Fails the calls that wait, and resolves once the directory is free. */
-  close() {
+  async close() {
+    await (this.#closing ??= this.#stopCalls().then(() => this.#calls.close()));
+  }
+
+  /** Closes the replica, releases its leases and deletes its files. */
+  async deleteReplica(discardWrites) {
+    const deleteFiles = () => this.#calls.close({ discardWrites, isOffline: this.#isOffline });
+    const { error } = this.#closing ? CLOSED_REPLY : await (this.#closing = this.#stopCalls().then(deleteFiles));
+    if (error) throw this.#calls.createError(decodeJson(error));
+  }
+
+  #stopCalls() {
     clearTimeout(this.#statusTimer);
     this.#scheduler.stop();
-    this.#calls.native?.finishTokenRefresh(null);
-    return (this.#closing ??= Promise.all([this.#followers.stop(), this.#setOffline(true)]).then(() => this.#calls.close()));
+    this.#calls.native.finishTokenRefresh(null);
+    return Promise.all([this.#followers.stop(), this.#setOffline(true)]);
   }
 }

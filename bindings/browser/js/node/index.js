@@ -4,15 +4,25 @@ import { LazypageError, NonUtf8Text } from "../encoding.js";
 import { checkOptions, checkString } from "../options.js";
 import { OPEN_OPTIONS, createReplica } from "../replica.js";
 import { NativeChannel } from "./channel.js";
+import { Remote } from "./remote.js";
 
 export { LazypageError, NonUtf8Text };
 
-export async function openReplica(options) {
-  checkOptions(options, [...OPEN_OPTIONS, "directory", "configFile", "ca"]);
-  const { directory, configFile, ca } = options;
+function checkConnectionOptions(options, knownNames) {
+  checkOptions(options, [...knownNames, "configFile", "ca"]);
   checkString("volume", options.volume);
-  checkString("directory", directory);
   // An undefined token would silently select the configured one, which may have more access.
   if ("token" in options) checkString("token", options.token);
-  return createReplica(options, (channelOptions) => new NativeChannel({ ...channelOptions, settings: { ...channelOptions.settings, directory, configFile, ca } }));
+}
+
+export async function openReplica(options) {
+  checkConnectionOptions(options, [...OPEN_OPTIONS, "directory"]);
+  const { directory, configFile, ca } = options;
+  checkString("directory", directory);
+  return createReplica(options, (channelOptions) => new NativeChannel({ ...channelOptions, directory, settings: { ...channelOptions.settings, configFile, ca } }));
+}
+
+export async function connectRemote(options) {
+  checkConnectionOptions(options, ["volume", "endpoints", "token", "refreshToken", "timeoutMs"]);
+  return Remote.connect(options);
 }

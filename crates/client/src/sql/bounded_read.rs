@@ -39,7 +39,14 @@ fn find_ready_view(shared: &mut Shared, options: ReadOptions) -> Option<View> {
 impl Replica {
     /// Like [`Self::query_script`], if the read is short and needs no wait. Otherwise, and after any
     /// error, it returns `None` and has no effect: call `query_script` on a thread that may block.
-    pub fn try_query_script(&self, script: &Script, options: ReadOptions) -> Option<QueryResult> {
+    ///
+    /// Unless `needs_read_token`, the token is empty, and so must not be used.
+    pub fn try_query_script(
+        &self,
+        script: &Script,
+        options: ReadOptions,
+        needs_read_token: bool,
+    ) -> Option<QueryResult> {
         check_transaction_control(script).ok()?;
         let (replica, script) = self.extract_settings(script).ok()?;
         let script = Arc::new(replica.pin_script_environment(&script));
@@ -50,6 +57,7 @@ impl Replica {
         session.get_reader().max_read_count = MAX_PAGE_READ_COUNT;
         let run_options = RunOptions {
             keep_earlier_rows: true,
+            create_read_token: needs_read_token,
             max_instruction_count: Some(MAX_INSTRUCTION_COUNT),
             max_output_bytes: Some(MAX_OUTPUT_BYTES),
             max_memory_bytes: Some(MAX_MEMORY_BYTES),
