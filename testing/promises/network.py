@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import multiprocessing
 import os
 import random
 import re
@@ -10,10 +11,36 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from common import RELAY_HOST, Event
+
+
+def find_socket_owner(process_ids: dict[str, int], source_port: int, target_port: int) -> str:
+    """Returns the key of the process with the socket between the two ports, or an empty string."""
+    pattern = rf":{source_port:04X} \w+:{target_port:04X}(?:\s+\S+){{6}}\s+(\d+)"
+    tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
+    sockets = {f"socket:[{inode}]" for inode in re.findall(pattern, tables)}
+    for name, process_id in process_ids.items():
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(descriptor) in sockets:
+                        return name
+    return ""
+
+
+def start_parent_monitor() -> None:
+    """Ends this worker process when its parent has ended, even by SIGKILL."""
+
+    def wait_for_parent(parent_process_id: int) -> None:
+        while os.getppid() == parent_process_id:
+            time.sleep(0.5)
+        os._exit(0)
+
+    threading.Thread(target=wait_for_parent, args=(os.getppid(),), daemon=True).start()
 
 
 class PartitionProxy:
@@ -22,6 +49,10 @@ class PartitionProxy:
     def __init__(self, ports: dict[str, int], processes: dict[str, subprocess.Popen[bytes]]):
         self.processes = processes
         self.blocked_links: set[tuple[str, str]] = set()
+        # Threads would starve the forwarding of the interpreter lock, and the peers' timeouts would
+        # then cause more connections and lookups (K417).
+        context = multiprocessing.get_context("spawn")
+        self.lookup_pool = ProcessPoolExecutor(4, context, start_parent_monitor)
         # Binds in the caller's thread, so that a port conflict aborts the run.
         self.listeners = {
             name: socket.create_server(("127.0.0.2", port)) for name, port in ports.items()
@@ -41,8 +72,10 @@ class PartitionProxy:
                     target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
                     source_port = writer.get_extra_info("peername")[1]
                     # The lookup is slow, so it delays forwarding only during a partition.
-                    source = asyncio.create_task(
-                        asyncio.to_thread(self.find_source_server, source_port, port)
+                    processes = self.processes.copy().items()
+                    process_ids = {key: process.pid for key, process in processes if key in ports}
+                    source = asyncio.wrap_future(
+                        self.lookup_pool.submit(find_socket_owner, process_ids, source_port, port)
                     )
                     await asyncio.gather(
                         self.forward_bytes(reader, target_writer, source, name, False),
@@ -52,24 +85,11 @@ class PartitionProxy:
             await asyncio.start_server(accept_connection, sock=self.listeners[name], limit=1 << 20)
         await asyncio.Event().wait()
 
-    def find_source_server(self, source_port: int, target_port: int) -> str:
-        """Returns the server that owns the socket between the two ports, or an empty string."""
-        pattern = rf":{source_port:04X} \w+:{target_port:04X}(?:\s+\S+){{6}}\s+(\d+)"
-        tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
-        sockets = {f"socket:[{inode}]" for inode in re.findall(pattern, tables)}
-        for name in self.listeners:
-            with contextlib.suppress(OSError, KeyError):
-                for descriptor in Path(f"/proc/{self.processes[name].pid}/fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if os.readlink(descriptor) in sockets:
-                            return name
-        return ""
-
     async def forward_bytes(
         self,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
-        source: asyncio.Task[str],
+        source: asyncio.Future[str],
         target: str,
         is_reply: bool,
     ) -> None:
