@@ -1,6 +1,7 @@
 //! Firewalls, NATs and proxies between a client and its node.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -11,16 +12,19 @@ use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_transport::{NativeTransport, Protocol, TransportOptions};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::Notify;
 
 use crate::support::*;
 
-/// A NAT in front of one node. It forwards TCP unchanged.
+/// A NAT in front of one node. It forwards TCP unchanged, until an outage.
 #[derive(Default)]
 struct Middlebox {
     /// Replies beyond this number are dropped, for each client address.
     max_reply_count: Option<usize>,
     /// Incrementing it gives every client a new source port.
     mapping_generation: AtomicUsize,
+    /// Notifying it drops all further bytes of the existing TCP connections, without a reset.
+    tcp_outage: Notify,
     udp_client_count: AtomicUsize,
     tcp_connection_count: AtomicUsize,
 }
@@ -42,7 +46,15 @@ impl Middlebox {
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 middlebox.tcp_connection_count.fetch_add(1, SeqCst);
-                tokio::spawn(relay_stream(client, node_address));
+                let middlebox = middlebox.clone();
+                tokio::spawn(async move {
+                    let mut relay = pin!(relay_stream(client, node_address));
+                    tokio::select! {
+                        biased;
+                        () = middlebox.tcp_outage.notified() => std::future::pending().await,
+                        _ = &mut relay => {}
+                    }
+                });
             }
         });
         endpoint
@@ -101,6 +113,19 @@ async fn reply_in_progress_survives_nat_rebindings() {
     }
     assert!(frames.next().await.is_none());
     assert_eq!(middlebox.udp_client_count.load(SeqCst), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_https_upload_leaves_a_silent_connection() {
+    let (cluster, middlebox) = (TestCluster::start(1).await, Arc::<Middlebox>::default());
+    let mut config = cluster.build_config(Protocol::Https);
+    config.endpoints = vec![middlebox.start(cluster.servers[0].get_local_address()).await];
+    let transport = NativeTransport::new(&config).unwrap();
+    run_exchange(&transport, 1, 1).await.unwrap();
+    middlebox.tcp_outage.notify_waiters();
+    let options = CallOptions { is_bulk: true, ..CallOptions::new(Duration::from_secs(30)) };
+    verify_reply(transport.start_call(build_envelope(1 << 20, 1), options), 1).await.unwrap();
+    assert!(middlebox.tcp_connection_count.load(SeqCst) > 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
