@@ -25,6 +25,8 @@ const MAX_APPLY_BYTES: usize = 256 << 10;
 const LOG_RETENTION_TICKS: u32 = 30;
 /// The number of ticks between a leader's offers to the preferred leader.
 const BALANCING_TICKS: u32 = 5;
+/// A group is busy if it has applied this many entries since the previous offer.
+const MIN_BUSY_ENTRY_COUNT: u64 = 4;
 
 /// Receives whether an entry was appended and applied. Dropping it means that this is unknown.
 pub(crate) type EntryResultSender = oneshot::Sender<Result<bool, Error>>;
@@ -76,6 +78,8 @@ pub(crate) struct RunningReplica {
     pending_reads: VecDeque<PendingReads>,
     transfer_waiters: Vec<oneshot::Sender<()>>,
     serving_ticks: u32,
+    /// The end of the applied entries when leadership was last balanced.
+    balanced_end: u64,
     /// The number of ticks for which the log has been kept after a snapshot.
     retention_ticks: u32,
 }
@@ -98,6 +102,7 @@ impl RunningReplica {
             pending_reads: VecDeque::new(),
             transfer_waiters: Vec::new(),
             serving_ticks: 0,
+            balanced_end: 0,
             retention_ticks: 0,
         }
     }
@@ -308,13 +313,20 @@ impl RunningReplica {
     }
 
     /// Offers leadership to the voters that rank above this node, or to any if this node is about to stop.
+    /// A busy group waits while such a voter warms up.
     fn balance_leadership(&mut self, context: &Context) {
+        let applied_end = self.get_applied_end();
+        let is_busy = applied_end
+            >= std::mem::replace(&mut self.balanced_end, applied_end) + MIN_BUSY_ENTRY_COUNT;
         let is_settled = self.published.is_membership_committed
             && self.raft.get_membership().configuration.voter_sets.len() == 1;
         let is_candidate = |target: &NodeId| {
             context.is_releasing_leadership || (is_settled && *target != context.node_id)
         };
         for target in self.shared.rank_voters().into_iter().take_while(is_candidate) {
+            if is_busy && !context.is_releasing_leadership && self.raft.is_warming_up(target) {
+                return;
+            }
             self.raft.offer_leadership(context, target);
         }
     }

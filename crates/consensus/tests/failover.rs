@@ -55,3 +55,24 @@ async fn standby_nearly_always_wins_the_first_election() {
     // The other follower draws an equal timeout in 1 of 150 elections.
     assert!(win_count > 50, "the standby won {win_count} of 60 elections");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_busy_group_waits_before_leadership_returns() {
+    for (is_busy, expected_seconds) in [(true, 4..16), (false, 0..3)] {
+        let mut fixture = Fixture::start(3).await;
+        fixture.cluster.crash_node(1).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let standby = fixture.wait_for_leader(&[2, 3]).await;
+        fixture.restart_node(1).await;
+        let start_time = tokio::time::Instant::now();
+        while !fixture.replicas[&1].get_status().is_serving && start_time.elapsed().as_secs() < 60 {
+            if is_busy {
+                // The transfer refuses one command.
+                let _ = standby.propose("a".into()).await;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let duration = start_time.elapsed();
+        assert!(expected_seconds.contains(&duration.as_secs()), "is_busy {is_busy}: {duration:?}");
+    }
+}

@@ -62,6 +62,12 @@ impl Raft {
         })
     }
 
+    /// Returns whether the follower `node_id` has recently returned from an absence.
+    pub fn is_warming_up(&self, node_id: NodeId) -> bool {
+        let follower = self.leader.as_ref().and_then(|leader| leader.followers.get(&node_id));
+        follower.is_some_and(|progress| progress.remaining_warm_up_ticks > 0)
+    }
+
     pub(super) fn handle_follower_stall(&mut self, sender: NodeId, tick_count: u32) {
         if let Some(progress) = self.leader.as_mut().and_then(|it| it.followers.get_mut(&sender)) {
             progress.stalled_ticks = tick_count;

@@ -1,6 +1,7 @@
 //! What a leader knows of one follower, and what it sends there next.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::entry::{Entry, LogId};
 use crate::message::{Append, Request, RequestId};
@@ -10,6 +11,11 @@ use crate::wal::GroupLog;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 /// The number of ticks without a reply from which every tick sends a heartbeat.
 pub(super) const HEARTBEAT_TICKS: u32 = 2;
+/// The number of ticks without a reply from which a follower's next reply counts as a return.
+const ABSENCE_TICKS: u32 = 20;
+/// The number of ticks after its return for which a follower warms up. Each group draws its own, so
+/// that a node's leaderships return one at a time (journal/decisions/zone-failure.md).
+const WARM_UP_TICKS: Range<u32> = 40..140;
 
 #[derive(Default)]
 pub(super) struct Progress {
@@ -28,6 +34,8 @@ pub(super) struct Progress {
     min_serial: u64,
     pub answered_serial: u64,
     pub silent_ticks: u32,
+    /// While this is above 0, the follower has just returned, so it is catching up and has cold caches.
+    pub remaining_warm_up_ticks: u32,
     /// For how long the follower's disk had stalled at its last reply.
     pub stalled_ticks: u32,
     pub is_heartbeat_due: bool,
@@ -43,6 +51,7 @@ impl Progress {
     /// Returns whether a heartbeat is due.
     pub fn handle_tick(&mut self, committed_end: u64) -> bool {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.remaining_warm_up_ticks = self.remaining_warm_up_ticks.saturating_sub(1);
         self.is_heartbeat_due |= self.silent_ticks >= HEARTBEAT_TICKS
             || self.is_probing
             || self.sent_committed_end < committed_end;
@@ -55,8 +64,12 @@ impl Progress {
     }
 
     /// Returns whether the reply to the request `serial` counts.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub fn admit_reply(&mut self, serial: u64) -> bool {
         if serial >= self.min_serial {
+            if self.silent_ticks >= ABSENCE_TICKS {
+                self.remaining_warm_up_ticks = rand::random_range(WARM_UP_TICKS);
+            }
             self.answered_serial = self.answered_serial.max(serial);
             self.silent_ticks = 0;
         }
