@@ -65,7 +65,13 @@ impl Consensus {
         let identity = PeerIdentity::load(&config.key_dir)
             .with_context(|| format!("cannot load keys from {}", config.key_dir.display()))?;
         let peers = PeerClient::new(&identity);
-        let directory = Directory::open(Some(config.data_dir.join("topology")), &config.nodes);
+        let increment =
+            TestHooks::from_environment().map_or(0, |hooks| hooks.read_version_increment());
+        let directory = Directory::open_with_max_version(
+            Some(config.data_dir.join("topology")),
+            &config.nodes,
+            lazypage_placement::MAX_CLUSTER_VERSION.saturating_add(increment),
+        );
         directory.check_failure()?;
         check_shard_count(&directory.get_topology(), config)?;
         let guard = PeerGuard {

@@ -13,6 +13,7 @@ pub const TEST_HOOKS_VARIABLE: &str = "LAZYPAGE_TEST_HOOKS";
 
 const STORAGE_DELAY_FILE: &str = "object-storage-delay-ms";
 const COMPACTION_PAUSE_FILE: &str = "pause-compaction";
+const VERSION_INCREMENT_FILE: &str = "cluster-version-increment";
 
 /// A directory of hooks, which the nodes of a cluster may share.
 pub struct TestHooks(PathBuf);
@@ -53,6 +54,11 @@ impl TestHooks {
     /// Background compaction starts no task while this file exists (journal/results/results-storage.md).
     pub(crate) fn get_compaction_pause_file(&self) -> PathBuf {
         self.0.join(COMPACTION_PAUSE_FILE)
+    }
+
+    /// A node claims to support this many further cluster versions, as a later release would.
+    pub(crate) fn read_version_increment(&self) -> u32 {
+        self.read_number(VERSION_INCREMENT_FILE)
     }
 
     fn write_number(&self, name: &str, number: impl ToString) -> io::Result<()> {
