@@ -41,10 +41,10 @@ use crate::{
 /// How long a request waits for a leader before the device is told to try elsewhere.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How often a forwarded call checks that its target still leads.
-const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// The leader sends a frame at least every second, so a longer silence is a failure.
-const FORWARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often in each keep-alive interval a forwarded call checks that its target still leads.
+const LEADER_CHECKS_PER_INTERVAL: u32 = 10;
+/// A leader whose keep-alive frame is overdue by this much has failed.
+const FORWARD_IDLE_MARGIN: Duration = Duration::from_secs(2);
 /// A follower that has not heard from its leader for this long serves no read, because it may be
 /// cut off and miss a revocation.
 const FOLLOWER_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -114,8 +114,18 @@ impl RequestHandler for Node {
                 }
                 Request::Cluster(operation) => {
                     let work = Box::pin(run_cluster_operation(self, &request, operation, &sink));
-                    keep_alive(self, &request.token, &request.claims, Expiry::Ignored, &sink, work)
-                        .await?;
+                    let (token, interval) =
+                        (&request.token, request.request.get_keep_alive_interval());
+                    keep_alive(
+                        self,
+                        token,
+                        &request.claims,
+                        Expiry::Ignored,
+                        interval,
+                        &sink,
+                        work,
+                    )
+                    .await?;
                     send_last_frame(&sink, Ok(())).await;
                     Ok(())
                 }
@@ -228,6 +238,7 @@ async fn forward_request(
         return Ok(false);
     };
     metrics::counter!("lazypage_forwarded_requests_total").increment(1);
+    let interval = request.request.get_keep_alive_interval();
     let initial_leader = node.topology.find_leader(shard_id);
     let (mut has_relayed, mut received_at) = (false, Instant::now());
     loop {
@@ -247,12 +258,12 @@ async fn forward_request(
                 Some(Err(_)) => break,
             },
             () = sink.wait_for_cancellation() => break,
-            () = sleep(LEADER_CHECK_INTERVAL) => {
+            () = sleep(interval / LEADER_CHECKS_PER_INTERVAL) => {
                 node.topology.refresh_leader_hint(shard_id);
                 let current = node.topology.find_leader(shard_id);
                 let is_replaced =
                     current != initial_leader && current.is_some_and(|id| id != leader.id);
-                if is_replaced || received_at.elapsed() > FORWARD_IDLE_TIMEOUT {
+                if is_replaced || received_at.elapsed() > interval + FORWARD_IDLE_MARGIN {
                     break;
                 }
             }

@@ -19,8 +19,6 @@ use crate::{
     request::{AuthorizedRequest, check_claims, get_operation_name},
 };
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
-
 /// Sends the whole reply to `request`.
 pub async fn serve_request(
     node: &Node,
@@ -30,6 +28,7 @@ pub async fn serve_request(
 ) {
     let AuthorizedRequest { request, token, claims, memory, is_first_request, .. } = request;
     let is_subscription = request.is_subscription();
+    let interval = request.get_keep_alive_interval();
     let expiry = if is_subscription { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let starts_wake = is_first_request && matches!(request, Request::Volume { .. });
@@ -54,7 +53,7 @@ pub async fn serve_request(
             false => context.run_with_progress(operation, scheduled).await,
         }
     };
-    let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
+    let result = keep_alive(node, &token, &claims, expiry, interval, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
     if starts_wake && result.is_ok() {
@@ -93,18 +92,20 @@ pub enum Expiry {
     Ignored,
 }
 
-/// Runs `work` until it ends, the call is cancelled or `token` is no longer valid.
+/// Runs `work` until it ends, the call is cancelled or `token` is no longer valid. After each `interval`,
+/// it checks the token and sends `KeepAlive`.
 pub fn keep_alive(
     node: &Node,
     token: &str,
     claims: &Claims,
     expiry: Expiry,
+    interval: Duration,
     sink: &FrameSink,
     work: impl Future<Output = Result<()>>,
 ) -> impl Future<Output = Result<()>> {
     let watchdog = async move {
         loop {
-            sleep(KEEP_ALIVE_INTERVAL).await;
+            sleep(interval).await;
             check_claims(node, claims)?;
             match node.token_verifier.verify_token(token, node.clock.read_time()) {
                 Err(error)
@@ -112,9 +113,7 @@ pub fn keep_alive(
                 result => drop(result?),
             }
             // A device that does not read must not stop these checks.
-            timeout(KEEP_ALIVE_INTERVAL, sink.send_frame(&Frame::KeepAlive))
-                .await
-                .unwrap_or(Ok(()))?;
+            timeout(interval, sink.send_frame(&Frame::KeepAlive)).await.unwrap_or(Ok(()))?;
         }
     };
     let cancellation = async {

@@ -33,8 +33,8 @@ const UNFILTERED_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const LEASE_REFRESH_PERIOD: Duration = Duration::from_secs(300);
 /// The delay after a failure that a repetition is unlikely to end, such as `PermissionDenied`.
 const PERMANENT_FAILURE_DELAY: Duration = Duration::from_secs(3);
-/// It is well above the interval of a node's keep-alive frames, whatever the client's timeout is.
-const MIN_SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A browser gives each endpoint a third of it, which must exceed the interval of keep-alive frames.
+const MIN_SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state on which the follower's decisions depend. A change ends its wait.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,6 +1,6 @@
 //! Requests. Each one is idempotent.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,23 @@ pub enum Request {
     Cluster(ClusterOperation),
 }
 
+/// How often a node sends `KeepAlive` while it works on a request.
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for `WaitForChange`, which thousands of idle devices keep open. A longer interval would delay
+/// their move to a new leader (journal/decisions/live-queries.md).
+const WAITING_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
+
 impl Request {
+    /// Returns how often a node sends `KeepAlive` in the reply.
+    pub fn get_keep_alive_interval(&self) -> Duration {
+        match self {
+            Self::Volume { operation: Operation::WaitForChange(_), .. } => {
+                WAITING_KEEP_ALIVE_INTERVAL
+            }
+            _ => KEEP_ALIVE_INTERVAL,
+        }
+    }
+
     /// Returns whether the reply can take any time, since it waits for commits.
     pub fn is_subscription(&self) -> bool {
         use Operation::{Subscribe, WaitForChange};

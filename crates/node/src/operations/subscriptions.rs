@@ -6,6 +6,7 @@ use lazypage_core::{
 };
 
 use super::Context;
+use crate::request::check_claims;
 
 /// Runs `operation` for as long as this node leads.
 async fn run_while_leading(
@@ -58,6 +59,10 @@ pub async fn wait_for_change(
     if is_matched {
         return Ok(());
     }
-    let send_match = async { sink.send_frame(&Frame::Head(watcher.wait_for_match().await?)).await };
+    let send_match = async {
+        let head = watcher.wait_for_match().await?;
+        check_claims(node, context.claims)?;
+        sink.send_frame(&Frame::Head(head)).await
+    };
     run_while_leading(context, volume, send_match).await
 }

@@ -28,6 +28,7 @@ pub(super) struct EncodedRequest {
     pub token: String,
     pub is_bulk: bool,
     pub is_subscription: bool,
+    pub keep_alive_interval: Duration,
     pub expected_reply_bytes: usize,
     /// Present while the request may be sent in a first flight.
     replay_safe: Mutex<Option<Envelope>>,
@@ -41,6 +42,7 @@ impl EncodedRequest {
         let complete = encode_envelope(&envelope)?;
         let Envelope { token, request } = envelope;
         let is_subscription = request.is_subscription();
+        let keep_alive_interval = request.get_keep_alive_interval();
         let may_be_early = !options.is_bulk && complete.len() <= MAX_FIRST_REQUEST_BYTES;
         let request = may_be_early.then_some(request).and_then(convert_to_replay_safe);
         Ok(Self {
@@ -49,6 +51,7 @@ impl EncodedRequest {
             token,
             is_bulk: options.is_bulk,
             is_subscription,
+            keep_alive_interval,
             expected_reply_bytes: options.expected_reply_bytes as usize,
             early_streams: Mutex::default(),
         })

@@ -43,7 +43,7 @@ const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(55);
 /// the least delay, because a busy node may be slow to answer.
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
 /// A subscription never releases its stream, and a node allows 64 streams per connection.
-const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 32;
+const MAX_SUBSCRIPTIONS_PER_CONNECTION: usize = 32;
 const HINTS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The least mean `retry_after` of a refused connection. It triples with each further refusal.
@@ -97,8 +97,8 @@ struct PoolState {
 struct PooledConnection {
     connection: SharedConnection,
     was_used: bool,
-    /// Includes those that have ended.
-    subscription_count: u32,
+    /// Each lives as long as its call.
+    subscriptions: Vec<Weak<EncodedRequest>>,
 }
 
 impl ConnectionPool {
@@ -390,8 +390,9 @@ impl ConnectionPool {
             if let Some(pooled) = connections.get_mut(&target)
                 && Arc::ptr_eq(&pooled.connection, &connection)
             {
-                pooled.subscription_count += 1;
-                if pooled.subscription_count == MAX_SUBSCRIPTIONS_PER_CONNECTION {
+                pooled.subscriptions.retain(|request| request.strong_count() > 0);
+                pooled.subscriptions.extend(request.map(Arc::downgrade));
+                if pooled.subscriptions.len() == MAX_SUBSCRIPTIONS_PER_CONNECTION {
                     connections.remove(&target);
                 }
                 return Ok(connection);
@@ -448,7 +449,7 @@ impl ConnectionPool {
             let pooled = PooledConnection {
                 connection: connection.clone(),
                 was_used: true,
-                subscription_count: 0,
+                subscriptions: Vec::new(),
             };
             state.connections.insert(target, pooled);
             tokio::spawn(close_when_idle(

@@ -178,11 +178,12 @@ impl Connection for ClientConnection {
         if let Some(stream) = request.early_streams.lock().extract_if(.., is_own).next() {
             return read_reply(stream).map_err(convert_network_error).boxed();
         }
-        let is_bulk = request.is_bulk;
+        let (is_bulk, keep_alive_interval) = (request.is_bulk, request.keep_alive_interval);
         let (flags, request) = self.select_encoding(request);
         let connection = self.quic.clone();
         let send_request = async move {
             let mut stream = QuicStream::open(connection).await?;
+            stream.set_keep_alive_interval(keep_alive_interval);
             if is_bulk {
                 stream.lower_priority();
             }

@@ -75,6 +75,8 @@ pub(super) struct StreamState {
     pub is_stopped: bool,
     pub is_bulk: bool,
     pub is_long_upload: bool,
+    /// Absent if it is the usual one.
+    pub keep_alive_interval: Option<Duration>,
 }
 
 impl QuicConnection {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lazypage_core::wire::KEEP_ALIVE_INTERVAL;
 use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Transmit};
 
 use super::connection::ConnectionState;
@@ -143,11 +144,13 @@ impl Driver {
 
     /// Probes and then ends a client's connection that is silent. Returns the next deadline.
     fn check_silence(&mut self, state: &mut ConnectionState, now: Instant) -> Option<Instant> {
-        let has_requests = state.protocol.side().is_client() && !state.streams.is_empty();
+        let requests = state.streams.values().filter(|_| state.protocol.side().is_client());
+        let intervals = requests.map(|it| it.keep_alive_interval.filter(|_| it.is_send_complete));
+        let keep_alive_interval = intervals.map(|it| it.unwrap_or(KEEP_ALIVE_INTERVAL)).min();
         loop {
             match self.silence.poll_action(
                 now,
-                has_requests,
+                keep_alive_interval,
                 state.receive_time,
                 state.protocol.rtt(),
             ) {

@@ -67,6 +67,12 @@ impl QuicStream {
         let _ = state.protocol.send_stream(self.id).set_priority(-1);
     }
 
+    /// States how often the node sends a frame once it has this stream's request.
+    pub fn set_keep_alive_interval(&self, interval: Duration) {
+        let mut state = self.connection.state.lock();
+        state.streams.entry(self.id).or_default().keep_alive_interval = Some(interval);
+    }
+
     /// Stops the connection's parity until this stream is dropped.
     pub fn mark_long_upload(&self) {
         self.connection.state.lock().streams.entry(self.id).or_default().is_long_upload = true;
