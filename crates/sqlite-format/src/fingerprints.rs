@@ -97,7 +97,7 @@ impl PageFingerprints {
 }
 
 /// The fingerprints of one page, ascending.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct FingerprintSet(Vec<u64>);
 
 impl FingerprintSet {

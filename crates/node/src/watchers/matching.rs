@@ -2,7 +2,12 @@
 
 use lazypage_core::{Lsn, PageIndex, PageSet, Result, SnapshotId, wire::ChangeFilter};
 use lazypage_shard::SnapshotView;
-use lazypage_sqlite_format::{fingerprints::PageFingerprints, header::read_usable_size};
+use lazypage_sqlite_format::{
+    fingerprints::{FingerprintSet, PageFingerprints},
+    header::read_usable_size,
+};
+
+use super::index::MAX_INDEXED_PAGE_COUNT;
 
 /// The pages that are in memory at once.
 const PAGE_BATCH_LENGTH: usize = 64;
@@ -11,9 +16,13 @@ const PAGE_BATCH_LENGTH: usize = 64;
 pub fn count_filter_bytes(filter: &ChangeFilter) -> usize {
     /// The allocations of one block of a [`PageSet`], besides its pages.
     const BLOCK_BYTES: usize = 64;
+    /// One dependency in the filter and in the index.
+    const ENTRY_BYTES: usize = 64;
     let block_count = filter.pages.statistics().n_containers as usize;
     let set_bytes = filter.pages.serialized_size() + block_count * BLOCK_BYTES;
-    2 * set_bytes + 2 * size_of_val(&filter.fingerprints[..])
+    let entry_count =
+        filter.fingerprints.len() + filter.pages.len().min(MAX_INDEXED_PAGE_COUNT) as usize;
+    2 * set_bytes + entry_count * ENTRY_BYTES
 }
 
 /// A [`ChangeFilter`] that is arranged for lookups by page.
@@ -21,10 +30,10 @@ pub struct IndexedFilter {
     pub since: SnapshotId,
     /// The pages that the filter names in either way.
     pub all_pages: PageSet,
-    matches_every_commit: bool,
-    whole_pages: PageSet,
+    pub matches_every_commit: bool,
+    pub whole_pages: PageSet,
     /// Ascending.
-    fingerprints: Vec<(PageIndex, u64)>,
+    pub fingerprints: Vec<(PageIndex, u64)>,
 }
 
 impl IndexedFilter {
@@ -36,21 +45,32 @@ impl IndexedFilter {
         Self { since, all_pages, matches_every_commit, whole_pages: pages, fingerprints }
     }
 
-    /// Returns `false` if commits that have written only the pages `changed` cannot match.
-    pub fn may_match(&self, changed: &PageSet) -> bool {
-        self.matches_every_commit || !self.all_pages.is_disjoint(changed)
-    }
-
-    /// Returns the fingerprints of the pages from `first_index` to `last_index`.
-    fn get_fingerprints(
-        &self,
-        first_index: PageIndex,
-        last_index: PageIndex,
-    ) -> &[(PageIndex, u64)] {
-        let start = self.fingerprints.partition_point(|(index, _)| *index < first_index);
-        let end = self.fingerprints.partition_point(|(index, _)| *index <= last_index);
+    fn get_fingerprints(&self, index: PageIndex) -> &[(PageIndex, u64)] {
+        let start = self.fingerprints.partition_point(|(other, _)| *other < index);
+        let end = self.fingerprints.partition_point(|(other, _)| *other <= index);
         &self.fingerprints[start..end]
     }
+}
+
+/// Calls `visit` with the index, the version and the fingerprints of each of `pages`. A page past the
+/// end has no fingerprint, and the version of `view`.
+pub async fn visit_fingerprints(
+    view: &SnapshotView,
+    pages: &PageSet,
+    mut visit: impl FnMut(PageIndex, Lsn, &FingerprintSet),
+) -> Result<()> {
+    let info = view.get_info();
+    pages
+        .range(info.page_count..)
+        .for_each(|index| visit(index, info.id.lsn, &FingerprintSet::default()));
+    for indexes in Vec::from_iter(pages.range(..info.page_count)).chunks(PAGE_BATCH_LENGTH) {
+        let usable_size = read_usable_size(&view.read_raw_pages(&[0]).await?[0].bytes);
+        for (&index, page) in indexes.iter().zip(view.read_raw_pages(indexes).await?) {
+            let fingerprints = PageFingerprints::compute(index, &page.bytes[..usable_size]);
+            visit(index, page.version, &fingerprints.into_set());
+        }
+    }
+    Ok(())
 }
 
 /// Returns for each of `filters` whether `view` matches it. `changed` has all its pages that were
@@ -68,7 +88,7 @@ pub async fn find_matches(
         hashed_pages.extend(indexes.filter(|index| changed.contains(*index)));
     }
     let whole_indexes = Vec::from_iter(whole_pages.iter());
-    let versions: Vec<Lsn> = view.get_versions(&whole_indexes).await?;
+    let versions = view.get_versions(&whole_indexes).await?;
     let get_version = |index| whole_indexes.binary_search(&index).map_or(0, |it| versions[it]);
     let mut matches = Vec::from_iter(filters.iter().map(|filter| {
         let mut changed_pages = (&filter.whole_pages.0 & &whole_pages.0).into_iter();
@@ -78,25 +98,12 @@ pub async fn find_matches(
                 || changed_pages.any(|index| get_version(index) > filter.since.lsn))
     }));
 
-    hashed_pages.remove_range(info.page_count..);
-    if hashed_pages.is_empty() {
-        return Ok(matches);
-    }
-    let usable_size = read_usable_size(&view.read_raw_pages(&[0]).await?[0].bytes);
-    for indexes in Vec::from_iter(hashed_pages.iter()).chunks(PAGE_BATCH_LENGTH) {
-        let pages = view.read_raw_pages(indexes).await?;
-        let sets = Vec::from_iter(indexes.iter().zip(&pages).map(|(index, page)| {
-            PageFingerprints::compute(*index, &page.bytes[..usable_size]).into_set()
-        }));
+    visit_fingerprints(view, &hashed_pages, |index, version, actual| {
         for (filter, is_matched) in filters.iter().zip(&mut matches) {
-            let fingerprints = filter.get_fingerprints(indexes[0], indexes[indexes.len() - 1]);
-            *is_matched |= fingerprints.chunk_by(|left, right| left.0 == right.0).any(|expected| {
-                indexes.binary_search(&expected[0].0).is_ok_and(|position| {
-                    pages[position].version > filter.since.lsn
-                        && !sets[position].contains_all(expected)
-                })
-            });
+            *is_matched |=
+                version > filter.since.lsn && !actual.contains_all(filter.get_fingerprints(index));
         }
-    }
+    })
+    .await?;
     Ok(matches)
 }

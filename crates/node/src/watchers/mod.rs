@@ -3,6 +3,7 @@
 //! A volume with watchers has one task, which checks all commits since its last round together. A
 //! commit wakes only that task, and a volume without watchers has no state here.
 
+mod index;
 mod matching;
 
 use std::{
@@ -11,17 +12,21 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{PageSet, Result, SnapshotId, VolumeId, error, wire::ChangeFilter};
+use lazypage_core::{Result, SnapshotId, VolumeId, error, wire::ChangeFilter};
 use lazypage_shard::{Shard, SnapshotView, VolumeHead};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 pub use self::matching::count_filter_bytes;
-use self::matching::{IndexedFilter, find_matches};
+use self::{
+    index::{WatcherId, WatcherIndex},
+    matching::{IndexedFilter, find_matches, visit_fingerprints},
+};
 
-/// The pause after a round. It grows with the watchers, so that rounds take a bounded share of a core.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
-const ROUND_INTERVAL_PER_WATCHER: Duration = Duration::from_micros(20);
+/// The pause after a round. It grows with the watchers that each round visits, so that rounds take a
+/// bounded share of a core.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+const ROUND_INTERVAL_PER_UNINDEXED_WATCHER: Duration = Duration::from_micros(50);
 
 type Registry = Mutex<BTreeMap<VolumeId, Weak<WatchedVolume>>>;
 
@@ -29,19 +34,11 @@ type Registry = Mutex<BTreeMap<VolumeId, Weak<WatchedVolume>>>;
 #[derive(Default)]
 pub struct WatchedVolumes(Arc<Registry>);
 
-#[derive(Default)]
-struct WatcherList {
-    entries: BTreeMap<u64, (Arc<IndexedFilter>, oneshot::Sender<SnapshotId>)>,
-    last_id: u64,
-    /// The rounds have ended, so no watcher may be added.
-    is_closed: bool,
-}
-
 /// Its watchers own it. Dropping it ends its rounds.
 struct WatchedVolume {
     volume_id: VolumeId,
     registry: Arc<Registry>,
-    watchers: Arc<Mutex<WatcherList>>,
+    watchers: Arc<Mutex<WatcherIndex>>,
     task: tokio::task::JoinHandle<()>,
 }
 
@@ -57,7 +54,7 @@ impl Drop for WatchedVolume {
 
 /// One waiting request. Dropping it ends its registration.
 pub struct Watcher {
-    id: u64,
+    id: WatcherId,
     volume: Arc<WatchedVolume>,
     filter: Arc<IndexedFilter>,
     matched_head: oneshot::Receiver<SnapshotId>,
@@ -74,13 +71,7 @@ impl WatchedVolumes {
         let volume = self.open_volume(shard, volume_id)?;
         let (filter, (sender, matched_head)) =
             (Arc::new(IndexedFilter::new(filter)), oneshot::channel());
-        let mut watchers = volume.watchers.lock();
-        watchers.last_id += 1;
-        let id = watchers.last_id;
-        if !watchers.is_closed {
-            watchers.entries.insert(id, (filter.clone(), sender));
-        }
-        drop(watchers);
+        let id = volume.watchers.lock().add_watcher(filter.clone(), sender);
         metrics::gauge!("lazypage_watchers").increment(1);
         Ok(Watcher { id, volume, filter, matched_head })
     }
@@ -95,7 +86,7 @@ impl WatchedVolumes {
         }
         let mut heads = shard.watch_head(volume_id)?;
         let checked_head = heads.borrow_and_update().snapshot.id;
-        let watchers = Arc::<Mutex<WatcherList>>::default();
+        let watchers = Arc::<Mutex<WatcherIndex>>::default();
         let rounds = Rounds { shard: shard.clone(), volume_id, watchers: watchers.clone() };
         let task = tokio::spawn(rounds.run_until_failure(heads, checked_head));
         let volume =
@@ -128,7 +119,7 @@ impl Watcher {
 
 impl Drop for Watcher {
     fn drop(&mut self) {
-        self.volume.watchers.lock().entries.remove(&self.id);
+        self.volume.watchers.lock().remove_watcher(self.id);
         metrics::gauge!("lazypage_watchers").decrement(1);
     }
 }
@@ -137,7 +128,7 @@ impl Drop for Watcher {
 struct Rounds {
     shard: Shard,
     volume_id: VolumeId,
-    watchers: Arc<Mutex<WatcherList>>,
+    watchers: Arc<Mutex<WatcherIndex>>,
 }
 
 impl Rounds {
@@ -151,8 +142,9 @@ impl Rounds {
                 Ok(head) => checked_head = head,
                 Err(error) => return tracing::debug!(%error, "cannot check the watchers"),
             }
-            let watcher_count = self.watchers.lock().entries.len() as u32;
-            let interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_WATCHER * watcher_count);
+            let watcher_count = self.watchers.lock().get_unindexed_count() as u32;
+            let interval =
+                MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_UNINDEXED_WATCHER * watcher_count);
             tokio::time::sleep(interval).await;
         }
     }
@@ -165,29 +157,30 @@ impl Rounds {
             return Err(error!(Unavailable, "the head {} has another history", head.lsn));
         }
         let changed = view.summarize_changes(checked_head.lsn).await?;
-        let (ids, filters) = self.list_candidates(&changed);
-        let filters = Vec::from_iter(filters.iter().map(|filter| &**filter));
-        let matches = find_matches(&view, &changed, &filters).await?;
-        let mut watchers = self.watchers.lock();
-        for (id, _) in ids.iter().zip(matches).filter(|(_, is_matched)| *is_matched) {
-            if let Some((_, sender)) = watchers.entries.remove(id) {
+        let mut ids = self.watchers.lock().list_whole_page_watchers(&changed);
+        let pages = self.watchers.lock().list_fingerprinted_pages(&changed);
+        visit_fingerprints(&view, &pages, |index, _, actual| {
+            self.watchers.lock().collect_mismatches(index, actual, &mut ids);
+        })
+        .await?;
+
+        // The snapshot of some of those watchers already has the change.
+        let find_entry = |id| Some((id, self.watchers.lock().find_filter(id)?));
+        let candidates = Vec::from_iter(ids.into_iter().filter_map(find_entry));
+        let filters = Vec::from_iter(candidates.iter().map(|(_, filter)| &**filter));
+        for ((id, _), is_matched) in
+            candidates.iter().zip(find_matches(&view, &changed, &filters).await?)
+        {
+            if is_matched && let Some(sender) = self.watchers.lock().remove_watcher(*id) {
                 let _ = sender.send(head);
             }
         }
         Ok(head)
     }
-
-    fn list_candidates(&self, changed: &PageSet) -> (Vec<u64>, Vec<Arc<IndexedFilter>>) {
-        let watchers = self.watchers.lock();
-        let candidates = watchers.entries.iter().filter(|(_, entry)| entry.0.may_match(changed));
-        candidates.map(|(id, (filter, _))| (*id, filter.clone())).unzip()
-    }
 }
 
 impl Drop for Rounds {
     fn drop(&mut self) {
-        let mut watchers = self.watchers.lock();
-        watchers.is_closed = true;
-        watchers.entries.clear();
+        self.watchers.lock().close();
     }
 }

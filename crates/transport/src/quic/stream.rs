@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{ReadError, StreamId, WriteError};
@@ -149,10 +150,7 @@ impl QuicStream {
     /// Like [`Self::read_input`], but fails after a `timeout` in which no upload has advanced. A
     /// peer may send all of its other streams before a retransmission on this one.
     #[cfg(feature = "server")]
-    pub async fn read_input_with_timeout(
-        &mut self,
-        timeout: std::time::Duration,
-    ) -> io::Result<StreamInput> {
+    pub async fn read_input_with_timeout(&mut self, timeout: Duration) -> io::Result<StreamInput> {
         loop {
             let min_bytes = self.connection.state.lock().read_stream_bytes + MIN_PROGRESS_BYTES;
             match tokio::time::timeout(timeout, self.read_input()).await {
