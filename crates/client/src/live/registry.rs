@@ -1,7 +1,7 @@
 //! The streams of a replica, their watches, and the events that they have not taken yet.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -42,6 +42,7 @@ pub(crate) struct Registry {
 struct Stream {
     policy: SyncPolicy,
     reports_only_rows: bool,
+    watch_ids: BTreeSet<WatchId>,
     events: VecDeque<Event>,
     /// The values as of the last events that it has taken.
     data_version: DataVersion,
@@ -49,7 +50,6 @@ struct Stream {
 }
 
 pub(super) struct WatchState {
-    stream_id: u64,
     pub query: Arc<WatchedQuery>,
     /// The data on which the latest result is known to hold.
     pub data_version: Option<DataVersion>,
@@ -169,6 +169,7 @@ impl Shared {
         let stream = Stream {
             policy: SyncPolicy::default(),
             reports_only_rows,
+            watch_ids: BTreeSet::new(),
             events: VecDeque::new(),
             data_version: DataVersion::read(&self.state),
             write_counts: count_writes(&self.state),
@@ -179,7 +180,8 @@ impl Shared {
     }
 
     pub(super) fn remove_stream(&mut self, stream_id: u64) {
-        for id in Vec::from_iter(self.live.watches.keys().copied()) {
+        let stream = self.live.streams.get(&stream_id);
+        for id in stream.map(|stream| stream.watch_ids.clone()).unwrap_or_default() {
             self.remove_watch(stream_id, id);
         }
         self.live.set_sync_policy(stream_id, SyncPolicy::default());
@@ -194,14 +196,13 @@ impl Shared {
         pin: Option<Script>,
     ) -> Result<WatchId> {
         let live = &mut self.live;
-        if !live.has_stream(stream_id) {
+        let Some(stream) = live.streams.get_mut(&stream_id) else {
             bail!(InvalidArgument, "the event stream is closed");
-        }
+        };
         check_limit("the number of watches", live.watches.len() + 1, MAX_WATCH_COUNT)?;
         live.last_id += 1;
         let (id, query) = (live.last_id, Arc::new(query));
         let watch = WatchState {
-            stream_id,
             query,
             data_version: None,
             dependencies: None,
@@ -211,6 +212,7 @@ impl Shared {
             pending: None,
         };
         live.watches.insert(id, watch);
+        stream.watch_ids.insert(id);
         live.needs_sync = true;
         live.revision += 1;
         self.state.set_watch_pin(id, pin);
@@ -218,7 +220,8 @@ impl Shared {
     }
 
     pub(super) fn remove_watch(&mut self, stream_id: u64, id: WatchId) {
-        if self.live.watches.get(&id).is_some_and(|watch| watch.stream_id == stream_id) {
+        if self.live.streams.get_mut(&stream_id).is_some_and(|stream| stream.watch_ids.remove(&id))
+        {
             self.live.watches.remove(&id);
             self.live.revision += 1;
             self.live.filter_revision += 1;
@@ -235,7 +238,7 @@ impl Shared {
         };
         !stream.events.is_empty()
             || (!stream.reports_only_rows && has_changed_state())
-            || self.live.watches.values().any(|it| it.stream_id == id && it.pending.is_some())
+            || stream.watch_ids.iter().any(|id| self.live.watches[id].pending.is_some())
     }
 
     pub(super) fn take_events(&mut self, id: u64) -> Vec<Event> {
@@ -252,12 +255,12 @@ impl Shared {
                 events.push(Event::DataChanged);
             }
         }
+        let Registry { streams, watches, .. } = &mut self.live;
+        events.extend(streams[&id].watch_ids.iter().filter_map(|&watch_id| {
+            Some(Event::Rows { watch_id, result: watches.get_mut(&watch_id)?.take_result()? })
+        }));
         let reports_reset = |event: &Event| matches!(event, Event::Synced(it) if it.was_reset);
         self.has_unreported_reset &= !events.iter().any(reports_reset);
-        let watches = self.live.watches.iter_mut().filter(|(_, watch)| watch.stream_id == id);
-        events.extend(watches.filter_map(|(&watch_id, watch)| {
-            Some(Event::Rows { watch_id, result: watch.take_result()? })
-        }));
         events
     }
 }
