@@ -319,7 +319,8 @@ async fn send_sync(
         }
     }
     // A device that writes continuously syncs so often that most refreshed pages would stay unused.
-    send_prefetch(context, view, sync.prefetch, !follows_writes).await
+    let refreshed_lsn = sync.from.filter(|_| !follows_writes).map(|from| from.lsn);
+    send_prefetch(context, view, sync.prefetch, refreshed_lsn).await
 }
 
 /// Fails if the device's snapshot is not in this volume's history, as after all servers were

@@ -84,7 +84,7 @@ pub async fn run_operation(
         Operation::Fetch { lsn, prefetch } => {
             let view = context.open_readable_snapshot(volume, lsn).await?;
             sink.send_frame(&Frame::Snapshot(view.get_info())).await?;
-            send_prefetch(context, &view, prefetch, false).await
+            send_prefetch(context, &view, prefetch, None).await
         }
         Operation::Changes { since, until } => {
             let view = match until {

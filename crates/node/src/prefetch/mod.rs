@@ -8,7 +8,7 @@ mod sender;
 use std::time::{Duration, Instant};
 
 use lazypage_core::{
-    Error, PageSet, Result,
+    Error, Lsn, PageSet, Result,
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
@@ -33,13 +33,13 @@ const MAX_REQUEST_TIME: Duration = Duration::from_secs(10);
 /// for pages that are nearly empty.
 const MAX_COUNTED_COMPRESSION_RATIO: usize = 4;
 
-/// Sends the reply to `prefetch` at the snapshot `view`. With `refreshes_held_pages`, it may add held
-/// pages that have changed although no script reads them.
+/// Sends the reply to `prefetch` at the snapshot `view`. It may add the pages that are held at
+/// `refreshed_lsn` and have changed, although no script reads them.
 pub async fn send_prefetch(
     context: &Context<'_>,
     view: &SnapshotView,
     prefetch: Prefetch,
-    refreshes_held_pages: bool,
+    refreshed_lsn: Option<Lsn>,
 ) -> Result<()> {
     let Prefetch {
         held,
@@ -93,9 +93,9 @@ pub async fn send_prefetch(
             metrics::counter!("lazypage_early_results_total").increment(1);
             sink.send_encoded(frame).await?;
         }
-        let optional_pages = match refreshes_held_pages {
-            true => collect_refreshed_pages(context, view, &bases, &known_pages).await,
-            false => Vec::new(),
+        let optional_pages = match bases.iter().find(|base| Some(base.lsn) == refreshed_lsn) {
+            Some(changed) => collect_refreshed_pages(context, view, changed, &known_pages).await,
+            None => Vec::new(),
         };
         is_complete =
             sender.send_with_optional_pages(&indexes, optional_pages).await? && results.is_complete;

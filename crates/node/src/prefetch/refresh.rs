@@ -19,28 +19,22 @@ const MAX_PAGE_COUNT: u64 = 12;
 /// The limit on all deltas, before the compression of their frame. The device waits for them.
 const MAX_DELTA_BYTES: usize = 4 << 10;
 
-/// Returns deltas for those of the changed pages `bases` that are not in `sent_pages`. It omits a page
-/// whose delta is large, or that is not in memory.
+/// Returns deltas for those pages of `changed` that are not in `sent_pages`. It omits a page whose
+/// delta is large, or that is not in memory.
 pub async fn collect_refreshed_pages(
     context: &Context<'_>,
     view: &SnapshotView,
-    bases: &[HeldPages],
+    changed: &HeldPages,
     sent_pages: &PageSet,
 ) -> Vec<FetchedPage> {
-    let (lsn, mut pages) = (view.get_info().id.lsn, Vec::new());
-    let candidates = Vec::from_iter(
-        (bases.iter().filter(|base| lsn.saturating_sub(base.lsn) >= MIN_COMMIT_COUNT))
-            .map(|base| (base.lsn, &base.pages.0 - &sent_pages.0))
-            .filter(|(_, indexes)| !indexes.is_empty()),
-    );
-    if candidates.iter().map(|(_, indexes)| indexes.len()).sum::<u64>() > MAX_PAGE_COUNT {
-        return pages;
+    let indexes = &changed.pages.0 - &sent_pages.0;
+    let commit_count = view.get_info().id.lsn.saturating_sub(changed.lsn);
+    if commit_count < MIN_COMMIT_COUNT || !(1..=MAX_PAGE_COUNT).contains(&indexes.len()) {
+        return Vec::new();
     }
-    for (base_lsn, indexes) in candidates {
-        if let Ok(base_view) = open_base(context, view, base_lsn).await {
-            pages.extend(indexes.iter().filter_map(|index| encode_delta(&base_view, view, index)));
-        }
-    }
+    let Ok(base_view) = open_base(context, view, changed.lsn).await else { return Vec::new() };
+    let mut pages =
+        Vec::from_iter(indexes.iter().filter_map(|index| encode_delta(&base_view, view, index)));
     pages.sort_by_key(|page| page.content.get_byte_count());
     let mut total_bytes = 0;
     pages.retain(|page| {
