@@ -20,8 +20,12 @@ the commit's key list. Without a list it reads the interior pages of each table,
 That misses one case. SQLite overwrites a value of the same size in place, so only an overflow page may change. The comparison therefore
 looks for a changed page that is no b-tree page in either snapshot, and that it has not read. Only then does it read all leaves.
 
-Keys of a WITHOUT ROWID table are listed too, but descending to one needs its collations. Such a table is compared whole, which reads about
-1% of its pages. Descending for the three built-in collations is the next step if that matters.
+Keys of a WITHOUT ROWID table are listed too, but descending to one needs its collations. Such a table is compared whole, which reads its
+interior pages. The guess was 1% of the table. But those pages hold rows too: with 500,000 rows of 300 bytes, beside a full-text index of
+200,000 rows, a commit took 19 ms on a loaded machine.
+
+The next step is a descent under the guess that keys sort as BINARY, which finding the row confirms. The list has a key's columns in the
+order of the table, not of the key, so a match can be another row. If each of n listed keys gives another changed row, none is missed.
 
 The first version trusted the key list for every table. The checker failed at once: the executor lists a full-text table under its own name, and
 omits most shadow tables. Those are now compared whole at each commit.

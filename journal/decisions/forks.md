@@ -53,4 +53,4 @@ A relocation copies a shared extent once for all volumes in its plan.
 
 - `crates/shard/tests/replica/forks.rs` replaces volumes by forks of leased snapshots, under faults and constant collection, and compares pages,
   versions and summaries with a model. No object may remain at the end.
-- `crates/cli/tests/end_to_end/forks.rs` has five commands race for one name while nodes restart, and rebuilds a cluster with forks.
+- `crates/cli/tests/end_to_end/forks.rs` has five commands race for one name while nodes restart, and rebuilds clusters with forks, one of them to two instants.

@@ -167,6 +167,17 @@ pub fn format_commit_time(unix_time_ms: u64) -> String {
     humantime::format_rfc3339_millis(convert_time(unix_time_ms)).to_string()
 }
 
+/// Formats a duration as commands accept it, with days as the largest unit.
+pub fn format_duration(duration_ms: u64) -> String {
+    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+    let rest = humantime::format_duration(Duration::from_millis(duration_ms % DAY_MS));
+    match (duration_ms / DAY_MS, duration_ms % DAY_MS) {
+        (0, _) => rest.to_string(),
+        (day_count, 0) => format!("{day_count}d"),
+        (day_count, _) => format!("{day_count}d {rest}"),
+    }
+}
+
 fn convert_time(unix_time_ms: u64) -> SystemTime {
     // The last millisecond of the year 9999, beyond which RFC 3339 has no representation.
     const MAX_TIME_MS: u64 = 253_402_300_799_999;

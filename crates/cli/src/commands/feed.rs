@@ -17,7 +17,7 @@ use lazypage_client::{
 use lazypage_core::{Lsn, VolumeId};
 use serde_json::{Map, Value, json};
 
-use crate::output::{Report, format_commit_time};
+use crate::output::{Report, format_commit_time, format_duration};
 
 #[derive(Subcommand)]
 pub enum FeedCommand {
@@ -103,11 +103,9 @@ pub fn run_feed_command(admin: &Admin, command: FeedCommand) -> Result<Report> {
         }
         FeedCommand::List => {
             let consumers = admin.list_consumers()?.into_iter().map(|consumer| {
-                let retention =
-                    humantime::format_duration(Duration::from_millis(consumer.retention_ms));
                 json!({
                     "name": consumer.name,
-                    "retention": retention.to_string(),
+                    "retention": format_duration(consumer.retention_ms),
                     "unread_commit_count": consumer.unread_commit_count,
                 })
             });

@@ -13,7 +13,7 @@ use lazypage_placement::Change;
 use serde_json::{Value, json};
 
 use super::snapshot_choice::{SnapshotChoice, parse_time};
-use crate::output::{Report, format_commit_time, format_time};
+use crate::output::{Report, format_commit_time, format_duration, format_time};
 
 const VOLUME_FIELDS: &[&str] =
     &["name", "lsn", "page_count", "page_size", "stored_bytes", "leader", "volume_id"];
@@ -318,9 +318,7 @@ fn convert_volume(info: &VolumeInfo) -> Value {
         "leader": info.leader,
         "stored_bytes": info.stored_bytes,
         "minimum_user_version": info.minimum_user_version,
-        "retention": info.retention_ms.map(|retention_ms| {
-            humantime::format_duration(Duration::from_millis(retention_ms)).to_string()
-        }),
+        "retention": info.retention_ms.map(format_duration),
         "retention_ms": info.retention_ms,
         "forked_from": info.forked_from.as_ref().map(|(name, lsn)| json!({ "name": name, "lsn": lsn })),
     })

@@ -2,12 +2,16 @@
 
 use std::{collections::BTreeMap, thread};
 
+use futures::TryStreamExt;
 use lazypage_cluster::Role;
 use lazypage_node::find_shard_id;
+use lazypage_store::open_object_storage;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rusqlite::Connection;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
-use crate::support::{Cli, TestCluster, build_jobs_sql};
+use crate::support::{Cli, TestCluster, build_jobs_sql, wait_until};
 
 const SHARD_COUNT: u32 = 4;
 
@@ -19,6 +23,14 @@ fn choose_name(prefix: &str, shard_id: u32) -> String {
 
 fn start_cluster() -> TestCluster {
     TestCluster::start_with(|options| options.shard_count = SHARD_COUNT)
+}
+
+fn rebuild_cluster(cluster: &TestCluster) {
+    cluster.kill_all().unwrap();
+    cluster.list_names(Role::Node).iter().for_each(|name| cluster.wipe_process(name).unwrap());
+    cluster.bootstrap_lost_nodes().unwrap();
+    cluster.start_all().unwrap();
+    cluster.cli.run_ok("cluster rebuild --old-cluster-is-stopped");
 }
 
 fn list_names(volumes: &Value) -> Vec<&str> {
@@ -64,17 +76,59 @@ fn a_fork_is_independent_and_survives_its_parent_and_a_rebuild() {
     cli.run_ok(&format!("gc {staging}"));
     cli.assert_content_equals(&staging, &expected);
 
-    cluster.kill_all().unwrap();
-    cluster.list_names(Role::Node).iter().for_each(|name| cluster.wipe_process(name).unwrap());
-    cluster.bootstrap_lost_nodes().unwrap();
-    cluster.start_all().unwrap();
-    cli.run_ok("cluster rebuild --old-cluster-is-stopped");
+    rebuild_cluster(&cluster);
     cli.run(&format!("volume create {staging}")).expect_error(1, "VolumeExists");
     cli.assert_content_equals(&staging, &expected);
     let purged = cli.run_ok(&format!("volume delete {staging} --purge"));
     assert_eq!(list_names(&purged["forks"]), [&trial]);
     cli.run_ok(&format!("volume undelete {trial}"));
     cli.assert_content_equals(&trial, &expected);
+}
+
+#[test]
+fn a_rebuild_to_two_instants_leaves_one_volume_with_the_name_and_loses_neither() {
+    let cluster = start_cluster();
+    let (cli, jobs, staging) = (&cluster.cli, choose_name("jobs", 0), choose_name("staging", 1));
+    let expected = Connection::open(cli.import_sql(&jobs, &build_jobs_sql(100))).unwrap();
+    let (runtime, config) = (Runtime::new().unwrap(), cluster.read_node_config("node1").unwrap());
+    let open_store =
+        async { open_object_storage(&config.object_storage, &cluster.layout().keys_directory()) };
+    let store = runtime.block_on(open_store).unwrap();
+    let read_home_checkpoint = || {
+        runtime.block_on(async {
+            let objects: Vec<_> =
+                store.list(Some(&"checkpoints/00000001".into())).try_collect().await?;
+            let path = objects.into_iter().map(|meta| meta.location).max().expect("a checkpoint");
+            Ok::<_, object_store::Error>((store.get(&path).await?.bytes().await?, path))
+        })
+    };
+    cli.run_ok(&format!("volume create {staging}"));
+    cli.run_ok(&format!("gc {staging}"));
+    let mut checkpoint = None;
+    wait_until("a checkpoint is read before its sweep", || {
+        checkpoint = read_home_checkpoint().ok();
+        checkpoint.is_some()
+    });
+    cli.run_ok(&format!("volume delete {staging} --purge"));
+    cli.run_ok(&format!("volume fork {jobs} {staging}"));
+    cli.run_ok(&format!("gc {staging}"));
+
+    // The home shard's last checkpoint is now from before the purge.
+    cluster.kill_processes(&cluster.list_names(Role::Node)).unwrap();
+    let (old_bytes, last_path) = (checkpoint.unwrap().0, read_home_checkpoint().unwrap().1);
+    let path = format!("{}-{:016x}", last_path.as_ref().rsplit_once('-').unwrap().0, u32::MAX);
+    runtime.block_on(store.put(&path.into(), old_bytes.into())).unwrap();
+    rebuild_cluster(&cluster);
+    assert_eq!(list_names(&cli.run_ok("volume list")["volumes"]), [&jobs, &staging]);
+    assert_eq!(cli.run_ok(&format!("volume info {staging}"))["lsn"], 0);
+    assert_eq!(
+        cli.run_ok("volume list --deleted")["volumes"][0]["deleted_by"],
+        "lazypage-recovery"
+    );
+    cli.run(&format!("volume undelete {staging}")).expect_error(1, "VolumeExists");
+    cli.run_ok(&format!("volume delete {staging} --purge"));
+    cli.run_ok(&format!("volume undelete {staging}"));
+    cli.assert_content_equals(&staging, &expected);
 }
 
 /// Returns the id of the volume that `command` gave the name, unless another volume has it.

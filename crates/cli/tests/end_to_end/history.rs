@@ -10,7 +10,7 @@ fn a_time_selects_the_snapshot_for_export_and_restore() {
     let cluster = TestCluster::start();
     let cli = &cluster.cli;
     let expected = Connection::open(cli.import_sql("jobs", &build_jobs_sql(100))).unwrap();
-    assert_eq!(cli.run_ok("volume set-retention jobs 30d")["retention"], "30days");
+    assert_eq!(cli.run_ok("volume set-retention jobs 30d")["retention"], "30d");
     cli.run_sql("jobs", "office", "", "DELETE FROM job").expect_success();
     let imported = cli.run_ok("volume log jobs")["commits"][1].clone();
     assert_eq!((&imported["lsn"], &imported["is_retained"]), (&json!(1), &json!(true)));

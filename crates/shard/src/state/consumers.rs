@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use lazypage_core::{Lsn, Result, VolumeId, bail, error, limits::check_limit, wire::FeedOperation};
+use lazypage_core::{Lsn, Result, VolumeId, error, limits::check_limit, wire::FeedOperation};
 use serde::{Deserialize, Serialize};
 
 use super::{ShardState, Volume, floor::Floor};
@@ -89,7 +89,7 @@ impl ShardState {
         self.header.consumers.get(name).ok_or_else(|| {
             error!(
                 InvalidArgument,
-                "no consumer is named {name:?}; a rebuild or a forced recovery deletes all"
+                "no consumer is named {name:?}; a rebuild, a restore or a forced recovery deletes all"
             )
         })
     }
@@ -140,7 +140,7 @@ impl ShardState {
             return Ok(());
         };
         if lsn > head_lsn {
-            bail!(SnapshotNotFound, "LSN {lsn} is above the head {head_lsn} of volume {id}");
+            return self.volumes[&id].check_readable(lsn);
         }
         self.update_volume(id, |volume| {
             volume.retention.update_feed_positions(|positions| {

@@ -145,6 +145,13 @@ impl Volume {
             bail!(SnapshotNotFound, "LSN {lsn} is above the head {head_lsn} of volume {name:?}");
         }
         if !self.retention.is_retained(lsn) {
+            let first_lsn = self.fork_origin.as_ref().map_or(0, |origin| origin.snapshot.lsn);
+            if lsn < first_lsn {
+                bail!(
+                    SnapshotExpired,
+                    "LSN {lsn} is below LSN {first_lsn}, at which volume {name:?} was forked"
+                );
+            }
             bail!(
                 SnapshotExpired,
                 "snapshot {lsn} of volume {name:?} has expired; the head is {head_lsn}"
