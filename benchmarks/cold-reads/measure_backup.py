@@ -21,6 +21,7 @@ SHARD_COUNT, SAMPLED_VOLUME_COUNT = 24, 200
 BACKUP_URL = "s3://bucket/backup"
 parser = create_parser(__doc__)
 parser.add_argument("--scale", default="1")
+parser.add_argument("--load-multiplier", default="1")
 parser.add_argument("--duration-s", type=int, default=150)
 parser.add_argument("--restore-count", type=int, default=3)
 options = parser.parse_args()
@@ -63,9 +64,11 @@ def measure_lag() -> None:
         cluster.executable.with_name("lazypage-sim"),
         *("run", WORKLOAD_PATH, "--mode=checked", "--scale", options.scale, *flags),
         *("--work-dir", cluster.directory / "simulator", "--on-disk-percent=0"),
+        *("--load-multiplier", options.load_multiplier),
     )
     volume_count = round(20_000 * float(options.scale))
-    wait_until(lambda: simulator.poll() or count_commits(cluster) > 1.5 * volume_count, 1800)
+    wait_until(lambda: simulator.poll() or count_commits(cluster) > 1.1 * volume_count, 1800)
+    wait_until(lambda: bucket.get_counts()["put:points"])
     cluster.set_s3_delay(30)
 
     def read_counters() -> list[float]:

@@ -62,10 +62,13 @@ def build_reply(method: str, target: str, headers: dict[str, str], body: bytes) 
         return list_objects(query)
     if method == "PUT":
         count_request("put", key, len(body))
-        if key in objects:
+        if key not in objects:
+            bisect.insort(sorted_keys, key)
+        elif "if-none-match" in headers:
             return 412, b"<Error><Code>PreconditionFailed</Code></Error>", ""
+        else:
+            count_object(key, -1)
         objects[key] = body
-        bisect.insort(sorted_keys, key)
         count_object(key, 1)
         return 200, b"", OBJECT_HEADERS
     if method == "DELETE":
