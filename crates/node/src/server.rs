@@ -311,6 +311,8 @@ fn start_node(
         flush_bytes: tuning.flush_bytes,
         flush_interval: tuning.flush_interval,
         checkpoint_interval: tuning.checkpoint_interval,
+        request_budget: matches!(config.object_storage, ObjectStorageConfig::S3(_))
+            .then(Default::default),
         max_backlog_bytes: tuning.max_backlog_bytes,
         background_runtime: Some(get_background_runtime()),
         wall_clock: WallClock(Arc::new(move || shard_clock.read_time_ms())),

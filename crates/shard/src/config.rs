@@ -10,7 +10,7 @@ use std::{
 use lazypage_layers::CompactionPolicy;
 use tokio::runtime::Handle;
 
-use crate::Ownership;
+use crate::{Ownership, RequestBudget};
 
 const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -60,10 +60,13 @@ pub struct ShardConfig {
     pub ownership: Option<Ownership>,
     /// The tails are flushed when they hold this many bytes.
     pub flush_bytes: u64,
-    /// The tails are flushed at most this long after a write. Each checkpoint flushes too.
+    /// The tails are flushed at most this long after a write. Most checkpoints flush too.
     pub flush_interval: Duration,
     /// After this long without a change, the shard flushes and writes a checkpoint.
     pub idle_delay: Duration,
+    /// Limits the steps that `idle_delay` starts, and the sweeps of little garbage. It is shared by the
+    /// shards of a node, and absent where requests are not billed.
+    pub request_budget: Option<RequestBudget>,
     /// Writes get `Overloaded` while the tails hold this many bytes.
     pub max_backlog_bytes: u64,
     /// A checkpoint is written when the log holds this many bytes, or four times the size of the
@@ -101,6 +104,7 @@ impl Default for ShardConfig {
             flush_bytes: 32 * MIB,
             flush_interval: Duration::from_secs(60),
             idle_delay: Duration::from_secs(2),
+            request_budget: None,
             max_backlog_bytes: 256 * MIB,
             checkpoint_log_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(30),

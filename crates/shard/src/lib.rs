@@ -55,7 +55,7 @@ mod view;
 mod volumes;
 mod writes;
 
-pub use background::MissingObjects;
+pub use background::{MissingObjects, RequestBudget};
 pub use backup::CaptureSummary;
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;

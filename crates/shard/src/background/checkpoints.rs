@@ -12,6 +12,8 @@ use crate::{Shard, command::Operation, machine::CheckpointSummary, shard::conver
 const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
 /// The limit on the mean rate of timed checkpoints that are less than `checkpoint_interval` apart.
 const TIMED_BYTES_PER_SECOND: f64 = 128.0 * 1024.0;
+/// Without budget, a timed checkpoint holds smaller tails than this itself, and saves the flush's put.
+const MAX_CHECKPOINT_TAIL_BYTES: u64 = 256 << 10;
 /// The longest that a sweep after a failed checkpoint delays the next attempt.
 const PURGE_SWEEP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -53,11 +55,18 @@ impl Shard {
             let max_delay = periods.get_remaining_time(tracker.get_oldest_time().unwrap_or(now));
             // The idle delay is longer than the flush's, so that the checkpoint follows the flush.
             let is_timed = now - previous_time >= min_interval
-                && tracker.is_due(max_delay, config.idle_delay * 3 / 2, now);
+                && tracker.is_due_within_budget(
+                    (max_delay, config.idle_delay * 3 / 2),
+                    now,
+                    || self.try_spend_budget(1),
+                );
             // The first interval began under an earlier leader.
             let is_overdue = previous_bytes == 0 && self.read_clock(term) >= first_deadline_ms;
             if is_timed || is_overdue || self.group.get_metrics().log_bytes >= log_limit {
-                let result = self.write_checkpoint().await;
+                let tail_bytes = self.lock_state().get_unflushed_bytes();
+                let flushes = !(1..MAX_CHECKPOINT_TAIL_BYTES).contains(&tail_bytes)
+                    || self.try_spend_budget(1);
+                let result = self.store_checkpoint(flushes).await;
                 let storage_count = Some(self.lock_state().change_counts.storage);
                 let is_sweep_due = result.is_err() && swept_count != storage_count;
                 let sweep = async {
@@ -82,13 +91,19 @@ impl Shard {
     /// Flushes, so that the checkpoint holds few pages; logs the watermark; then stores and
     /// commits a checkpoint.
     pub(crate) async fn write_checkpoint(&self) -> Result<Arc<CheckpointSummary>> {
+        self.store_checkpoint(true).await
+    }
+
+    async fn store_checkpoint(&self, flushes: bool) -> Result<Arc<CheckpointSummary>> {
         let _checkpoint_guard = self.background.checkpoint_lock.lock().await;
         let term = self.get_serving_term()?;
         let generation = self.ensure_generation(term).await?;
         self.confirm_storage_writer().await?;
         // The checkpoint of a provisional force would outrank those of the old voters.
         self.check_second_voter()?;
-        self.flush_intact_tails().await?;
+        if flushes {
+            self.flush_intact_tails().await?;
+        }
         let watermark = self.names.get_watermark(generation.current, term);
         self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;
 

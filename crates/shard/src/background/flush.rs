@@ -94,7 +94,11 @@ impl Shard {
             tracker.observe_count(write_count, Instant::now());
             if !has_failed
                 && unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes).max(1)
-                && !tracker.is_due(config.flush_interval, config.idle_delay, Instant::now())
+                && !tracker.is_due_within_budget(
+                    (config.flush_interval, config.idle_delay),
+                    Instant::now(),
+                    || unflushed_bytes == 0 || self.try_spend_budget(1),
+                )
             {
                 _ = timeout(self.get_poll_interval(), self.background.flush_signal.notified())
                     .await;

@@ -5,6 +5,7 @@
 //! that a cancelled step leaves behind are swept later.
 
 mod audit;
+mod budget;
 mod checkpoints;
 mod compaction;
 mod flush;
@@ -24,6 +25,7 @@ use std::{
 };
 
 pub use audit::MissingObjects;
+pub use budget::RequestBudget;
 pub(crate) use flush::convert_tail;
 use lazypage_core::{Error, Result, VolumeId};
 use parking_lot::Mutex;
@@ -76,6 +78,7 @@ pub(crate) struct Background {
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
     retained_objects: Mutex<Arc<sweep::RetainedObjects>>,
+    purges: budget::PurgeTracker,
     supervisor: OnceLock<AbortHandle>,
 }
 

@@ -26,6 +26,17 @@ impl ChangeTracker {
             .is_some_and(|(oldest, newest)| now - oldest >= max_delay || now - newest >= idle_delay)
     }
 
+    /// Like [`Self::is_due`], but a step before `max_delay` also needs `is_permitted`.
+    pub fn is_due_within_budget(
+        &self,
+        (max_delay, idle_delay): (Duration, Duration),
+        now: Instant,
+        is_permitted: impl FnOnce() -> bool,
+    ) -> bool {
+        self.is_due(max_delay, Duration::MAX, now)
+            || (self.is_due(max_delay, idle_delay, now) && is_permitted())
+    }
+
     /// Returns the time of the oldest uncovered change.
     pub fn get_oldest_time(&self) -> Option<Instant> {
         self.pending.map(|(oldest, _)| oldest)

@@ -27,6 +27,10 @@ use crate::{
 
 /// A put of a crashed leader, or one that has failed, may still create its object for a while.
 const LATE_PUT_DELAY: Duration = Duration::from_secs(5);
+/// A sweep lists the owners, the checkpoints and the layers. Deletes are not billed.
+const SWEEP_REQUEST_COUNT: u32 = 3;
+/// A sweep of this much garbage needs no budget.
+const SWEPT_GARBAGE_BYTES: u64 = 64 << 20;
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Lists the layer objects of `shard`, of all generations, with their lengths.
@@ -71,10 +75,19 @@ impl Shard {
         let count_errors = || self.background.counters.lock().background_error_count;
         let (start_time, start_error_count) = (Instant::now(), count_errors());
         let mut previous_error_count = None;
+        let mut swept_bytes = self.count_replacing_bytes();
         loop {
             tokio::select! {
                 biased;
-                result = committed.changed() => if result.is_err() { return },
+                result = committed.changed() => {
+                    if result.is_err() {
+                        return;
+                    }
+                    // The first sweeps of a term, and those after an error, find late puts.
+                    if previous_error_count == Some(count_errors()) {
+                        self.wait_until_sweep_is_due(swept_bytes).await;
+                    }
+                }
                 // An idle shard writes no checkpoint that would start this sweep.
                 () = self.wait_for_deferral_change() => {}
             }
@@ -83,6 +96,7 @@ impl Shard {
                 previous_error_count.get_or_insert(start_error_count);
             }
             let Some(checkpoint) = committed.borrow_and_update().clone() else { continue };
+            swept_bytes = self.count_replacing_bytes();
             if self.finish_step("sweep", self.sweep_objects(&checkpoint).await).await.is_none() {
                 committed.mark_changed();
             }
@@ -97,6 +111,23 @@ impl Shard {
                 }
                 committed.mark_changed();
             }
+        }
+    }
+
+    /// Counts the bytes of checkpoints and compaction outputs. Each replaces about as many.
+    fn count_replacing_bytes(&self) -> u64 {
+        let counters = self.background.counters.lock();
+        counters.checkpoint_bytes + counters.compacted_bytes
+    }
+
+    /// Waits for budget, for enough garbage or for the longest delay. Later checkpoints share the sweep.
+    async fn wait_until_sweep_is_due(&self, swept_bytes: u64) {
+        let start_time = Instant::now();
+        while start_time.elapsed() < self.get_max_sweep_delay()
+            && self.count_replacing_bytes() - swept_bytes < SWEPT_GARBAGE_BYTES
+            && !self.try_spend_budget(SWEEP_REQUEST_COUNT)
+        {
+            sleep(self.config.idle_delay).await;
         }
     }
 

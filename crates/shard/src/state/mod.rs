@@ -131,6 +131,8 @@ pub(crate) struct ChangeCounts {
     pub releases: u64,
     /// All commands but reports of hot pages, and watermark changes, which only a checkpoint causes.
     pub commands: u64,
+    /// Volumes that were removed.
+    pub purges: u64,
 }
 
 /// What a command returns: for a command on one volume, its head afterwards.
@@ -505,6 +507,7 @@ impl ShardState {
             let fields = IndexedFields::extract(&volume);
             self.indexes.update_volume(&volume, fields, IndexedFields::default());
             self.change_counts.storage += 1;
+            self.change_counts.purges += 1;
             self.changed_heads.push(id);
             self.record_unread_purge(&volume);
             if !volume.manifest.get_layers().is_empty() {

@@ -1,6 +1,7 @@
 //! Tests of shards on real Raft groups, with an in-memory network, disk and object store.
 //! Time is simulated, so the results do not depend on the machine's load.
 
+mod budget;
 mod collection;
 mod deletion;
 mod devices;

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use lazypage_core::{ErrorKind, LeaseId, Lsn, Result};
 use lazypage_layers::CompactionPolicy;
-use lazypage_shard::{Shard, ShardConfig};
+use lazypage_shard::{RequestBudget, Shard, ShardConfig};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::time::sleep;
 
@@ -32,8 +32,9 @@ pub fn accept_transient<T>(result: Result<T>) -> Option<T> {
 }
 
 impl Scenario {
-    async fn start(seed: u64) -> Self {
+    async fn start(seed: u64, request_budget: Option<RequestBudget>) -> Self {
         let config = ShardConfig {
+            request_budget,
             snapshot_retention: Duration::ZERO,
             flush_bytes: 8 << 10,
             idle_delay: Duration::from_millis(40),
@@ -196,13 +197,34 @@ fn leased_snapshots_survive_constant_collection_and_faults() {
     });
 }
 
+#[test]
+fn leased_snapshots_survive_faults_without_a_request_budget() {
+    run_scenarios_with_budget(
+        get_seeds().step_by(3),
+        crate::budget::create_empty_budget(),
+        async |scenario| {
+            for _ in 0..STEP_COUNT {
+                scenario.run_step().await;
+            }
+        },
+    );
+}
+
 /// Runs `run_steps` on a new scenario for each of `seeds`, and then checks the final state.
 pub fn run_scenarios(seeds: impl Iterator<Item = u64>, run_steps: impl AsyncFn(&mut Scenario)) {
+    run_scenarios_with_budget(seeds, None, run_steps);
+}
+
+fn run_scenarios_with_budget(
+    seeds: impl Iterator<Item = u64>,
+    request_budget: Option<RequestBudget>,
+    run_steps: impl AsyncFn(&mut Scenario),
+) {
     for seed in seeds {
         println!("seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_time().start_paused(true).build().unwrap().block_on(async {
-            let mut scenario = Scenario::start(seed).await;
+            let mut scenario = Scenario::start(seed, request_budget.clone()).await;
             run_steps(&mut scenario).await;
             scenario.verify_final_state().await;
         });
