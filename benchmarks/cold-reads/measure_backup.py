@@ -102,9 +102,9 @@ def measure_lag() -> None:
         f"{own_bytes / commit_count:.0f} of layers in the cluster",
         flush=True,
     )
-    cluster.close()
-    kill_process(simulator)
     kill_process(backup)
+    kill_process(simulator)
+    cluster.close()
 
 
 def measure_restore() -> None:

@@ -12,14 +12,16 @@ use lazypage_core::{
     wire::{BackupOperation, ClusterIdentity},
 };
 use lazypage_layers::StoredObject;
-use lazypage_shard::CaptureSummary;
+use lazypage_shard::{CaptureSummary, CopyLimiter};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{BackupProgress, Repository, read_time_ms, repository::run_blocking};
 
-/// An object has about 16 MiB at most, and is in memory while it is copied.
-const OBJECTS_IN_FLIGHT: usize = 12;
+/// The limits of the [`CopyLimiter`] of all shards, and of each one. So the backlog of one shard does not
+/// delay the others.
+const TOTAL_UNIT_COUNT: u32 = 192;
+const SHARD_UNIT_COUNT: u32 = 64;
 /// The number of shards whose leaders encode their state at one time.
 const CAPTURES_IN_FLIGHT: usize = 8;
 
@@ -48,7 +50,7 @@ pub(crate) struct Copier {
     pub progress: Arc<BackupProgress>,
     /// The objects that the backup is known to have.
     pub stored_objects: Mutex<BTreeSet<StoredObject>>,
-    object_permits: Semaphore,
+    limiter: CopyLimiter,
     capture_permits: Semaphore,
 }
 
@@ -60,7 +62,7 @@ impl Copier {
     ) -> Result<Self> {
         Ok(Self {
             stored_objects: Mutex::new(repository.list_objects(None).await?),
-            object_permits: Semaphore::new(OBJECTS_IN_FLIGHT),
+            limiter: CopyLimiter::new(TOTAL_UNIT_COUNT),
             capture_permits: Semaphore::new(CAPTURES_IN_FLIGHT),
             cluster,
             repository,
@@ -80,6 +82,7 @@ impl Copier {
         shard_id: u32,
         known_version: Option<Digest>,
     ) -> Result<Capture> {
+        let shard_limiter = CopyLimiter::new(SHARD_UNIT_COUNT);
         loop {
             let capture = self.capture_shard(shard_id, known_version).await?;
             let Some((_, summary)) = &capture.state else { return Ok(capture) };
@@ -87,8 +90,8 @@ impl Copier {
                 Vec::from_iter(summary.objects.difference(&self.stored_objects.lock()).copied());
             // The newest objects are the first to be compacted.
             let mut copies = stream::iter(absent.into_iter().rev())
-                .map(|object| self.copy_object(shard_id, object))
-                .buffer_unordered(OBJECTS_IN_FLIGHT);
+                .map(|object| self.copy_object(shard_id, object, &shard_limiter))
+                .buffer_unordered(SHARD_UNIT_COUNT as usize);
             let mut is_complete = true;
             while let Some(result) = copies.next().await {
                 match result {
@@ -117,8 +120,14 @@ impl Copier {
         Ok(Capture { time_ms, version, state: capture_state })
     }
 
-    async fn copy_object(&self, shard_id: u32, object: StoredObject) -> Result<()> {
-        let _permit = self.object_permits.acquire().await;
+    async fn copy_object(
+        &self,
+        shard_id: u32,
+        object: StoredObject,
+        shard_limiter: &CopyLimiter,
+    ) -> Result<()> {
+        let _shard_permit = shard_limiter.admit_object(object).await;
+        let _permit = self.limiter.admit_object(object).await;
         let operation = BackupOperation::ReadObject { shard_id, object: object.to_backup_name() };
         let content = self.read_bytes(operation).await?;
         object.verify_content(&content)?;

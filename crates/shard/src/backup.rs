@@ -4,6 +4,7 @@
 //! or log entry, so the lag of a backup does not depend on the interval of checkpoints. It retains no
 //! object: if a sweep comes first, the backup captures again.
 
+mod limiter;
 mod restore;
 
 use std::{collections::BTreeSet, ops::Range};
@@ -11,6 +12,7 @@ use std::{collections::BTreeSet, ops::Range};
 use bytes::Bytes;
 use lazypage_core::{Digest, Result, VolumeId, bail, error, format::encode_value};
 use lazypage_layers::{LayerError, ObjectId, StoredObject};
+pub use limiter::CopyLimiter;
 
 use crate::{Shard, checkpoint::Checkpoint, state::Volume};
 

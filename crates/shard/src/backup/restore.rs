@@ -16,7 +16,7 @@ use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
 use tokio::time::sleep;
 
 use crate::{
-    Shard,
+    CopyLimiter, Shard,
     background::list_layer_objects,
     checkpoint::{Checkpoint, CheckpointId, convert_storage_error},
     command::Operation,
@@ -29,7 +29,8 @@ use crate::{
 /// Two clusters that restore one backup get the same generation, and so the same volume ids, with at
 /// most the reciprocal of this probability.
 const GENERATION_OFFSET_COUNT: u32 = 4096;
-const COPIES_IN_FLIGHT: usize = 2;
+/// The limit of each shard's [`CopyLimiter`].
+const COPY_UNIT_COUNT: u32 = 16;
 const ADOPTION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shard {
@@ -128,9 +129,13 @@ impl Shard {
             return Ok(());
         }
         self.confirm_storage_writer().await?;
+        let limiter = &CopyLimiter::new(COPY_UNIT_COUNT);
         let result = stream::iter(self.list_uncopied_objects().await?.into_iter().rev())
-            .map(|object| self.copy_object(fallback, object))
-            .buffer_unordered(COPIES_IN_FLIGHT)
+            .map(|object| async move {
+                let _permit = limiter.admit_object(object).await;
+                self.copy_object(fallback, object).await
+            })
+            .buffer_unordered(COPY_UNIT_COUNT as usize)
             .fold(Ok(()), |first, result| async { first.and(result) })
             .await;
         // An object may have become garbage, and been swept, before its copy.

@@ -24,7 +24,7 @@ use crate::{
 };
 
 const TEMPORARY_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
-const COPY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const COPY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Each poll lists all objects, so the pause after it is at least this multiple of its duration.
 const COPY_POLL_PAUSE_RATIO: u32 = 10;
 
