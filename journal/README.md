@@ -125,6 +125,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [storage-cpu](decisions/storage-cpu.md): Caches by page version avoid repeated compression and layer probes.
 - [shard-garbage-collection](decisions/shard-garbage-collection.md): Collection marks from a checkpoint, and sweeps by listing.
 - [shard-rebuild](decisions/shard-rebuild.md): Object names have generations, so a rebuild cannot destroy its source.
+- [request-budget](decisions/request-budget.md): A node's budget limits the early flushes, checkpoints and sweeps that S3 bills.
 - [shared-objects](decisions/shared-objects.md): An object belongs to the shard in its name; forks share within it, and a backup owns copies.
 - [backup](decisions/backup.md): A backup copies captured states and their objects; a restore is a rebuild that reads through to it.
 - [storage-ownership](decisions/storage-ownership.md): Numbered immutable records give each prefix one owning cluster.

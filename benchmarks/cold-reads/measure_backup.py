@@ -1,6 +1,6 @@
 """Measures the lag of `backup run` under load, and then the restore of the killed cluster.
 
-Each cluster's own S3 has a 30 ms delay, and that of the backup 80 ms. The script uses 22 ports.
+Each cluster's own S3 has a 30 ms delay, and that of the backup 80 ms.
 """
 
 import atexit
@@ -14,7 +14,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from s3_cluster import MACHINE_IDS, Bucket, Cluster, create_parser, read_url, wait_until
+from s3_cluster import Bucket, Cluster, create_parser, read_url, wait_until
 
 WORKLOAD_PATH = Path(__file__).parents[1] / "workloads/backup.toml"
 SHARD_COUNT, SAMPLED_VOLUME_COUNT = 24, 200
@@ -47,7 +47,8 @@ def read_metric(port: int, name: str) -> float:
 
 def count_commits(cluster: Cluster) -> float:
     name = 'lazypage_writes_total{result="committed"}'
-    return sum(read_metric(cluster.get_port(machine_id) + 2, name) for machine_id in MACHINE_IDS)
+    ports = [cluster.get_port(machine_id) + 2 for machine_id in cluster.machine_ids]
+    return sum(read_metric(port, name) for port in ports)
 
 
 def read_cpu_s(process: subprocess.Popen[bytes]) -> float:

@@ -1,4 +1,4 @@
-"""Three `lazypage serve` processes on loopback, which store their objects in `s3_mock.py`."""
+"""`lazypage serve` processes on loopback, which store their objects in `s3_mock.py`."""
 
 import argparse
 import atexit
@@ -16,7 +16,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-MACHINE_IDS = (1, 2, 3)
 PORTS_PER_MACHINE = 5
 url_opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 signal.signal(signal.SIGTERM, lambda *arguments: sys.exit(143))
@@ -25,7 +24,7 @@ signal.signal(signal.SIGTERM, lambda *arguments: sys.exit(143))
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
-    parser.add_argument("--base-port", type=int, default=14000, help="the first of 20 ports")
+    parser.add_argument("--base-port", type=int, default=14000, help="the first of 40 ports")
     return parser
 
 
@@ -76,7 +75,14 @@ class Bucket:
 
 
 class Cluster:
-    def __init__(self, options: argparse.Namespace, shard_count: int, tuning: str = "") -> None:
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        shard_count: int,
+        tuning: str = "",
+        machine_count: int = 3,
+    ) -> None:
+        self.machine_ids = range(1, machine_count + 1)
         self.base_port, self.shard_count = options.base_port, shard_count
         self.executable = options.binary_directory.resolve() / "lazypage"
         self.directory = Path(tempfile.mkdtemp())
@@ -94,7 +100,7 @@ class Cluster:
     def start_machines(self, tuning: str, *flags: str) -> None:
         machines = ", ".join(
             f'{{ id = {machine_id}, host = "127.0.0.1", base_port = {self.get_port(machine_id)} }}'
-            for machine_id in MACHINE_IDS
+            for machine_id in self.machine_ids
         )
         self.cluster_path.write_text(f"""
             shard_count = {self.shard_count}
@@ -111,12 +117,12 @@ class Cluster:
             allow_http = true""")
         command = [self.executable, "cluster", "init", "--config", self.cluster_path]
         subprocess.run(command, cwd=self.directory, capture_output=True, check=True)
-        for machine_id in MACHINE_IDS:
+        for machine_id in self.machine_ids:
             command = [self.executable, "serve", "--config", self.cluster_path, *flags]
             with open(self.directory / f"machine{machine_id}.log", "a") as log_file:
                 command.append(f"--machine={machine_id}")
                 self.processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file))
-        health_ports = [self.get_port(machine_id) + 2 for machine_id in MACHINE_IDS]
+        health_ports = [self.get_port(machine_id) + 2 for machine_id in self.machine_ids]
         wait_until(lambda: all(read_url(port, "/health/ready") for port in health_ports))
 
     def stop_machines(self, signal_number: int) -> None:

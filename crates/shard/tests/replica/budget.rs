@@ -24,10 +24,10 @@ async fn count_steps(request_budget: Option<RequestBudget>) -> [u64; 3] {
         sleep_seconds(5).await;
         assert!(cluster.store.list_objects("checkpoints").await.len() <= 23);
     }
-    // The last flush is followed by a checkpoint and a sweep.
     let statistics = shard.get_statistics();
     sleep_seconds(2 * 600 + 120).await;
-    assert_eq!(cluster.store.list_objects("checkpoints").await.len(), 1);
+    // An idle shard logs its clock every 10 minutes, and that checkpoint's sweep waits as long.
+    assert!(cluster.store.list_objects("checkpoints").await.len() <= 2);
     assert_eq!(shard.get_statistics().unflushed_bytes, 0);
     [statistics.flush_count, statistics.checkpoint_count, statistics.list_count]
 }
