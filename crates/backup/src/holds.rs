@@ -15,6 +15,8 @@ pub struct Hold {
     pub cluster_id: Digest,
     /// It may have expired since.
     pub point: RestorePoint,
+    /// The sequence of the newest point at the restore. A later point shows that the old cluster runs.
+    pub newest_sequence: u64,
 }
 
 fn get_hold_path(cluster_id: Digest) -> String {
@@ -59,7 +61,8 @@ impl Repository {
                 error!(SnapshotNotFound, "the backup has no restore point up to that time")
             })?;
             lazypage_shard::check_shard_count(point.cluster.shard_count, shard_count)?;
-            let hold = Hold { cluster_id, point };
+            let newest_sequence = self.list_sequences().await?.pop().unwrap_or(0);
+            let hold = Hold { cluster_id, point, newest_sequence };
             if self.create_record(&get_hold_path(cluster_id), &hold).await? {
                 let path = get_point_path(hold.point.sequence);
                 if self.read_record::<RestorePoint>(&path).await?.is_some() {

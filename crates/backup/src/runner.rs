@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    ClusterSource, Repository, RestorePoint,
+    ClusterSource, Hold, Repository, RestorePoint,
     copier::{Capture, Copier},
     expiry::Expiry,
     point::{PointObjects, ShardEntry},
@@ -178,7 +178,10 @@ impl Runner {
         let cluster = run_blocking(move || identified.identify_cluster()).await?;
         let mut shards = Vec::from_iter((0..cluster.shard_count).map(|_| ShardSlot::default()));
         if let Some(point) = &newest {
-            if point.cluster != cluster && repository.read_hold(cluster.cluster_id).await?.is_none()
+            // A restored cluster continues the backup, unless the old one has done so, as in a drill.
+            let is_last_restored = |hold: Hold| hold.newest_sequence == point.sequence;
+            if point.cluster != cluster
+                && !repository.read_hold(cluster.cluster_id).await?.is_some_and(is_last_restored)
             {
                 bail!(
                     InvalidArgument,

@@ -198,6 +198,9 @@ fn restored_cluster_serves_from_the_backup_whose_expiry_spares_its_objects() {
     old.cli.run_ok("volume delete jobs --purge");
     old.cli.run_ok("volume create other");
     target.back_up(&old, "--retention 0s");
+    // The old cluster has added a point since the restore, so this is a drill.
+    target.run(&new, "run --once").expect_error(1, "InvalidArgument");
+    target.run(&old, "release").expect_error(1, "InvalidArgument");
     let status = target.run(&old, "status").expect_success();
     assert_eq!(
         (&status["restore_point_count"], status["holds"].as_array().unwrap().len()),

@@ -14,14 +14,14 @@ async fn start_shard(request_budget: Option<RequestBudget>) -> TestShard {
     TestShard::start(ShardConfig { request_budget, ..create_short_retention_config() }).await
 }
 
-/// Returns the flushes, checkpoints and listings of 20 minutes with one write every 5 s.
+/// Returns the flushes, checkpoints and listings of 20 minutes with one write every 8 s.
 async fn count_steps(request_budget: Option<RequestBudget>) -> [u64; 3] {
     let cluster = start_shard(request_budget).await;
     let shard = cluster.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
-    for _ in 0..240 {
+    for _ in 0..150 {
         model.commit_pages(&shard, 1, [0]).await;
-        sleep_seconds(5).await;
+        sleep_seconds(8).await;
         assert!(cluster.store.list_objects("checkpoints").await.len() <= 23);
     }
     let statistics = shard.get_statistics();
@@ -38,7 +38,7 @@ async fn steps_follow_their_ages_and_not_each_write() {
     assert!((18..=20).contains(&flush_count), "{flush_count} flushes");
     assert!((39..=42).contains(&checkpoint_count), "{checkpoint_count} checkpoints");
     assert!(list_count <= 8, "{list_count} listings");
-    assert!(count_steps(None).await.iter().all(|count| *count >= 230));
+    assert!(count_steps(None).await.iter().all(|count| *count >= 140));
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,12 +74,10 @@ pub fn restore_cluster(
     let time_ms = arguments.at.map_or(u64::MAX, |time| {
         time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     });
-    let mut revoked_devices = Vec::new();
-    // A repeated restore has already revoked these.
-    if let Ok(Some(point)) = runtime.block_on(repository.find_point(time_ms)) {
-        revoked_devices =
-            runtime.block_on(repository.read_revoked_devices(&point)).unwrap_or_default();
-    }
+    // A repeated restore holds its point, even if that has expired, and has revoked these already.
+    let requested = runtime.block_on(repository.find_point(time_ms)).ok().flatten();
+    let read_devices = |point| runtime.block_on(repository.read_revoked_devices(point)).ok();
+    let revoked_devices = requested.as_ref().and_then(read_devices).unwrap_or_default();
     let cluster = Cluster(connect_unrevoked_admin(global, &revoked_devices)?);
     let (identity, admin) = (cluster.identify_cluster()?, &cluster.0);
     admin.run_backup_step::<()>(BackupOperation::CheckRestore)?;
@@ -89,6 +87,11 @@ pub fn restore_cluster(
         time_ms,
     ))?;
     let revoked_devices = runtime.block_on(repository.read_revoked_devices(&point))?;
+    if requested.is_some_and(|requested| requested.sequence > point.sequence) {
+        eprintln!(
+            "warning: this cluster continues its earlier restore; a later restore point needs a new cluster"
+        );
+    }
     let source = serde_json::to_string(&SourceRecord { location, hold_id: identity.cluster_id })?;
     admin.run_backup_step::<()>(BackupOperation::StageRestore { source })?;
     // The cluster owns its storage already, so this only imports the revocations.
@@ -150,14 +153,17 @@ pub fn release_hold(
             hold_id.unwrap_or(cluster.identify_cluster()?.cluster_id)
         }
     };
-    let had_hold = runtime.block_on(repository.read_hold(cluster_id))?.is_some();
+    let holds = runtime.block_on(repository.list_holds())?;
+    let had_hold = holds.iter().any(|hold| hold.cluster_id == cluster_id);
+    // A repeated release succeeds.
     ensure!(
-        had_hold || arguments.destroyed_cluster.is_none(),
-        "cluster {cluster_id} has no hold on this backup"
+        had_hold || holds.is_empty(),
+        "cluster {cluster_id} has no hold on this backup, but {} other cluster(s) have; see `lazypage backup status`",
+        holds.len()
     );
     runtime.block_on(repository.release_hold(cluster_id))?;
     let json = json!({ "cluster_id": cluster_id.to_string(), "had_hold": had_hold });
-    Ok(Report::new(json, format!("cluster {cluster_id} has no hold on the backup now")))
+    Ok(Report::new(json, format!("cluster {cluster_id} does not need the backup")))
 }
 
 /// Waits until the cluster has all its objects. It fails after `timeout` without progress.
