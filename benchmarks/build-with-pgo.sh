@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage, in the repository's root: benchmarks/build-with-pgo.sh OUTPUT_DIRECTORY
-# Builds OUTPUT_DIRECTORY/lazypage with profile-guided and link-time optimization. It needs
+# Builds OUTPUT_DIRECTORY/lazypage with profile-guided optimization. It needs
 # `lazypage-sim` on PATH, and LLVM_PROFDATA to name an `llvm-profdata` of the LLVM version that
 # `rustc -vV` prints. Because of that, and of its two builds, it is not the default. Use it for
 # servers that CPU limits; journal/decisions/node-runtime.md has the gain.
@@ -17,7 +17,7 @@ hash lazypage-sim "$llvm_profdata"
 # Usage: build_binary RUSTFLAGS
 # An explicit target keeps RUSTFLAGS from applying to build scripts.
 build_binary() {
-  CARGO_PROFILE_RELEASE_LTO=thin RUSTFLAGS=$1 cargo build --release --locked -p lazypage --bin lazypage \
+  RUSTFLAGS=$1 cargo build --release --locked -p lazypage --bin lazypage \
     --target "$target" --target-dir "$output_directory/pgo-target"
 }
 

@@ -50,6 +50,10 @@ The profile predicts about 5% for the first row, so its figure may include some 
 and of each volume's entry, and each runs less often. That costs more. The variant was five lines of the temporary patch, in `Slots::choose_slot`: take an idle worker
 on the current processor, else one that shares its processor with another, else an empty slot or the oldest worker.
 
+## Thin LTO
+Release builds now use thin link-time optimization. It saved 2 to 3% in three side-by-side rounds of [node-runtime](node-runtime.md), and its gain was not measured again.
+Built at the same time on one machine, `lazypage` and the simulator took 226 s with it, and those of the smaller release 0.3.0 took 186 s without it.
+
 ## One busy volume
 In `saturation.toml`, the worker has 59% of a turn, the node's side of the job 19%, and deltas and the proposal 21%. The system calls of a round trip have about 5%.
 So several scripts in one message would gain at most that, and were not built. The turn's remaining parts are each below 10%.
