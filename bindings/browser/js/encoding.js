@@ -35,6 +35,13 @@ function encodeHex(bytes) {
   return new TextDecoder().decode(digits);
 }
 
+/** Returns `container` with a plain view in place of each `Buffer`, whose `toJSON` would first list all of its bytes. */
+function replaceBuffers(container) {
+  if (!NodeBuffer || !Object.values(container).some(NodeBuffer.isBuffer)) return container;
+  const convertItem = (item) => (NodeBuffer.isBuffer(item) ? new Uint8Array(item.buffer, item.byteOffset, item.length) : item);
+  return Array.isArray(container) ? container.map(convertItem) : Object.fromEntries(Object.entries(container).map(([name, item]) => [name, convertItem(item)]));
+}
+
 const JSON_TYPES = ["Object", "Array", "String", "Number", "Boolean", "Null", "Undefined"];
 
 export function encodeJson(root) {
@@ -55,7 +62,7 @@ export function encodeJson(root) {
     if (!JSON_TYPES.includes(type) && Object.keys(value).length === 0) {
       throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} has the unsupported type ${type}` });
     }
-    return value;
+    return type === "Array" || type === "Object" ? replaceBuffers(value) : value;
   });
 }
 

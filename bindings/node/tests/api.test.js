@@ -3,11 +3,13 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import test from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
+import { migrate } from "drizzle-orm/sqlite-proxy/migrator";
 import { connectRemote, openReplica } from "lazypage";
+import { drizzle } from "lazypage/drizzle";
 import { readClusterConfig, runLazypage } from "../../browser/example/serve.js";
 import { Proxy, createToken, createVolume, openTestReplica, readRows, runSql, waitUntil } from "./support.js";
 
@@ -168,4 +170,19 @@ test("SQL without a replica takes no lease, checks read tokens, and applies an i
   assert.deepEqual(runLazypage("lease", "list", "node-remote").leases, []);
   await remote.close();
   await assert.rejects(remote.query("SELECT 1"), { kind: "Unavailable" });
+});
+
+test("Drizzle's migration files rebuild a parent table, and run once", async (context) => {
+  createVolume("migrated", "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)");
+  const rebuild = [
+    "PRAGMA foreign_keys=OFF", "CREATE TABLE __new_parent (id INTEGER PRIMARY KEY, name TEXT)", "INSERT INTO __new_parent (id) SELECT id FROM parent",
+    "DROP TABLE parent", "ALTER TABLE __new_parent RENAME TO parent", "PRAGMA foreign_keys=ON",
+  ];
+  mkdirSync("migrations/meta", { recursive: true });
+  writeFileSync("migrations/meta/_journal.json", JSON.stringify({ entries: [{ when: 1, tag: "rebuild" }] }));
+  writeFileSync("migrations/rebuild.sql", rebuild.join(";--> statement-breakpoint\n"));
+  const replica = await openTestReplica(context, "migrated");
+  const runStatements = async (statements) => statements.length > 0 && replica.execute({ statements });
+  for (let count = 0; count < 2; count += 1) await migrate(drizzle(replica), runStatements, { migrationsFolder: "migrations" });
+  assert.deepEqual(runSql("migrated", "SELECT id, name, (SELECT count(*) FROM __drizzle_migrations) FROM parent JOIN child USING (id)"), [[1, null, 1]]);
 });

@@ -15,7 +15,7 @@ import { tryInlineQuery } from "./inline-queries.js";
 /** Each running call holds a thread. */
 const [MAX_LOCAL_READ_COUNT, MAX_WRITE_COUNT, MAX_OTHER_COUNT] = [4, 64, 16];
 const STATUS_INTERVAL_MS = 100;
-const CLOSED_REPLY = { error: formatError("Unavailable", "the replica is closed") };
+const CLOSED_REPLY = { error: formatError("Unavailable", "the call has not started") };
 /** The calls that never wait for the network, or whose number is limited by others. */
 const UNLIMITED_METHODS = ["runStatements", "finishAttempt", "markRefusalsReported", "listOutbox"];
 
@@ -61,7 +61,8 @@ export class NativeChannel {
     const value = decodeJson(error ?? result);
     if (message.kind !== "status") this.#scheduleStatusReport();
     if (error) {
-      if (value.error === "Unavailable" && !this.#closing) this.#connectionError = value.message;
+      if (value.error === "Unavailable" && this.#closing) value.message = `the replica is closed (${value.message})`;
+      else if (value.error === "Unavailable") this.#connectionError = value.message;
       throw this.#calls.createError(value);
     }
     if (message.kind === "status") return { ...value, connectionError: this.#connectionError };
@@ -119,7 +120,7 @@ export class NativeChannel {
     const reply = await pendingReply;
     // Closing takes the replica offline, which must not turn a commit into a queued write unnoticed.
     if (this.#closing && reply.result && JSON.parse(reply.result).status === "queued") {
-      return { error: JSON.stringify({ error: "Unavailable", message: "the replica is closed; the write stays queued", is_queued: true }) };
+      return { error: JSON.stringify({ error: "Unavailable", message: "the write stays queued", is_queued: true }) };
     }
     this.#scheduler.finishWrites();
     return reply;
@@ -188,7 +189,7 @@ export class NativeChannel {
   /** Closes the replica, releases its leases and deletes its files. */
   async deleteReplica(discardWrites) {
     const deleteFiles = () => this.#calls.close({ discardWrites, isOffline: this.#isOffline });
-    const { error } = this.#closing ? CLOSED_REPLY : await (this.#closing = this.#stopCalls().then(deleteFiles));
+    const { error } = this.#closing ? { error: formatError("Unavailable", "the replica is closed") } : await (this.#closing = this.#stopCalls().then(deleteFiles));
     if (error) throw this.#calls.createError(decodeJson(error));
   }
 
