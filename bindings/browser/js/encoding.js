@@ -75,10 +75,12 @@ function decodeHex(digits) {
 const NAME_MAPS = ["parameters", "named_parameters", "key"];
 const convertToCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
 
+const isObject = (value) => typeof value === "object" && value !== null;
+
 /** `key` is the name of the field that holds `value`. */
 function decodeValue(value, key, isInScript) {
-  if (value === null || typeof value !== "object") return value;
-  if (Array.isArray(value)) return value.map((item) => decodeValue(item, null, isInScript));
+  if (!isObject(value)) return value;
+  if (Array.isArray(value)) return value.some(isObject) ? value.map((item) => decodeValue(item, null, isInScript)) : value;
   const entries = Object.entries(value);
   if (NAME_MAPS.includes(key)) return Object.fromEntries(entries.map(([name, field]) => [name, decodeValue(field)]));
   if ("hex" in value) return decodeHex(value.hex);

@@ -1,6 +1,7 @@
 // Times resident reads beside better-sqlite3, in alternating blocks. It prints the CPU time of the whole process.
 //
 // Usage: with-cluster node timings.js BETTER_SQLITE3_DIRECTORY
+// Run `bindings/node/build` first, and install the package in `bindings/node/node_modules`.
 
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
