@@ -72,6 +72,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [connection](decisions/connection.md): The shell, the DB-API and the mobile bindings share one transaction state machine.
 - [bindings](decisions/bindings.md): A DB-API write is based on the earlier reads of its transaction.
 - [browser-client](decisions/browser-client.md): The browser runs the Rust client as coroutines, in one tab's worker.
+- [nodejs-client](decisions/nodejs-client.md): Node.js shares the browser's calls, and runs only short reads on its event loop.
 - [sqlite-vfs](decisions/sqlite-vfs.md): The VFS tells SQLite when the content under a connection has been replaced.
 - [extension-row-changes](decisions/extension-row-changes.md): The extension recovers the rows of an offline COMMIT by comparing b-trees.
 - [extension-read-ranges](decisions/extension-read-ranges.md): Such a COMMIT has read whole leaves, unless a narrower check has a proof.

@@ -38,6 +38,7 @@ export function startFollowing(channel, { isWatch, createRequest, onEvent, onErr
     if (failure) notify(onError, failure);
   }
 
+  if (channel.isClosed() && !channel.getFailure()) notify(onError, new LazypageError({ error: "Unavailable", message: "the replica is closed" }));
   // The last call may have reached another owner after the removal.
   receiveEvents().finally(unfollow);
   return {

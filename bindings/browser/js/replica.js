@@ -152,7 +152,8 @@ class Replica extends EventTarget {
 
   async transaction(callback, options = {}) {
     checkOptions(options, ["mode", "basedOn"]);
-    return runTransaction(callback, { mode: options.mode, basedOn: listReadTokens(options) }, {
+    const runCallback = (transaction) => this.#channel.runCallback?.(() => callback(transaction)) ?? callback(transaction);
+    return runTransaction(runCallback, { mode: options.mode, basedOn: listReadTokens(options) }, {
       sendCall: (call, kind) => this.#call(call, kind),
       createSource: (sql, parameters) => {
         checkString("sql", sql);

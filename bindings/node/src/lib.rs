@@ -177,3 +177,15 @@ impl NativeVolume {
         Ok(())
     }
 }
+
+/// Runs when a worker thread is terminated. The last running call then frees the replica's directory.
+impl Drop for NativeVolume {
+    fn drop(&mut self) {
+        self.0.token_sender.lock().take();
+        if let (Some(volume), Ok(pool)) = (self.0.volume.lock().take(), get_thread_pool()) {
+            pool.spawn_blocking(move || {
+                volume.get_replica().iter().for_each(|replica| replica.dispatcher.abort_calls());
+            });
+        }
+    }
+}

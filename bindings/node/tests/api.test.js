@@ -33,6 +33,7 @@ test("invalid options are refused, and a directory has one replica at a time", a
   await assert.rejects(openReplica(options), { kind: "ReplicaLocked" });
   await replica.close();
   await assert.rejects(replica.query("SELECT 1"), { kind: "Unavailable" });
+  assert.equal((await new Promise((onError) => replica.watch("SELECT 1", [], assert.fail, { onError }))).kind, "Unavailable");
   const reopened = await openTestReplica(context, "jobs", { ...options, ...(await readClusterConfig()), token: createToken("jobs") });
   assert.deepEqual(await readRows(reopened, "SELECT technician_id FROM job WHERE id = 7"), [[7]]);
 });
@@ -73,16 +74,20 @@ test("contended transactions on a slow link are each applied once", async (conte
   }
 });
 
-test("a stalled callback blocks no other write, and an offline transaction is queued", async (context) => {
+test("a stalled callback blocks no other write, cannot write through its replica, and an offline transaction is queued", async (context) => {
   createVolume("node-stalled", SCHEMA);
   const replica = await openTestReplica(context, "node-stalled");
-  let otherValue;
+  let reportStall;
+  const otherValue = new Promise((resolve) => (reportStall = resolve)).then(() => replica.transaction(incrementCounter));
   const value = await replica.transaction(async (transaction) => {
     const ownValue = await incrementCounter(transaction);
-    otherValue ??= await replica.transaction(incrementCounter);
+    const outerWrites = [replica.execute("DELETE FROM log"), replica.queue("DELETE FROM log"), replica.transaction(incrementCounter)];
+    await Promise.all(outerWrites.map((write) => assert.rejects(write, { kind: "InvalidArgument" })));
+    reportStall();
+    await otherValue;
     return ownValue;
   });
-  assert.deepEqual([otherValue, value], [1, 2]);
+  assert.deepEqual([await otherValue, value], [1, 2]);
   await replica.setOffline(true);
   assert.equal(await replica.transaction(incrementCounter), 3);
   runSql("node-stalled", "UPDATE counter SET value = 10");
@@ -185,4 +190,20 @@ test("Drizzle's migration files rebuild a parent table, and run once", async (co
   const runStatements = async (statements) => statements.length > 0 && replica.execute({ statements });
   for (let count = 0; count < 2; count += 1) await migrate(drizzle(replica), runStatements, { migrationsFolder: "migrations" });
   assert.deepEqual(runSql("migrated", "SELECT id, name, (SELECT count(*) FROM __drizzle_migrations) FROM parent JOIN child USING (id)"), [[1, null, 1]]);
+});
+
+test("a terminated worker thread frees its directory, although its sync is waiting", async (context) => {
+  const proxy = await Proxy.start(context);
+  proxy.stall();
+  const program = `
+    const { openReplica } = await import(${JSON.stringify(import.meta.resolve("lazypage"))});
+    const replica = await openReplica({ volume: "jobs", directory: "terminated", configFile: "${proxy.configFile}", timeoutMs: 3_600_000 });
+    replica.subscribe();
+    replica.sync();
+    await replica.getStatus();
+    (await import("node:worker_threads")).parentPort.postMessage("waiting");`;
+  const worker = new Worker(new URL(`data:text/javascript,${encodeURIComponent(program)}`));
+  await once(worker, "message");
+  await worker.terminate();
+  await waitUntil(() => openTestReplica(context, "jobs", { directory: "terminated" }).catch((error) => assert.equal(error.kind, "ReplicaLocked")));
 });

@@ -80,7 +80,9 @@ test("long reads, and long series of short ones, give the event loop its turns",
     [`${series(1e6)} SELECT count(*) FROM series`, [1e6]],
     ["SELECT length(hex(randomblob(20000000)))", [4e7]],
     ["SELECT length(printf('%.*c', 20000000, 'x'))", [2e7]],
-    [`${series(500)} SELECT n, hex(zeroblob(1000)) FROM series`, [1, "00".repeat(1000)]],
+    [`${series(500)} SELECT n, '${"00".repeat(1000)}' FROM series`, [1, "00".repeat(1000)]],
+    [`SELECT '${"a".repeat(4000)}' LIKE '%${"a".repeat(2000)}b'`, [0]],
+    [`WITH RECURSIVE doubling(text) AS (SELECT 'a' UNION ALL SELECT text || text FROM doubling LIMIT 25) SELECT max(length(text)) FROM doubling`, [2 ** 24]],
     ["SELECT count(*) FROM job NOT INDEXED", [20_000]],
   ];
   for (const [sql, expectedRow] of longReads) {

@@ -88,6 +88,12 @@ impl Dispatcher {
         result.map(format_json).map_err(format_error)
     }
 
+    /// Makes the running calls stop waiting, for an application that has ended without closing the replica.
+    pub fn abort_calls(&self) {
+        self.followers.close_stream();
+        self.replica.set_offline(true);
+    }
+
     /// Releases the replica's leases, and deletes its files. `request` is JSON text with `discardWrites` and
     /// `isOffline`. The caller must have ended all calls, which it does by going offline.
     pub fn delete_replica(self, request: &str) -> Result<()> {

@@ -146,6 +146,9 @@ pub struct RunOptions {
     /// Without a sandbox: refuses SQLite's allocations once its heap has grown by this much.
     #[serde(skip)]
     pub max_memory_bytes: Option<u32>,
+    /// Fails with `LimitExceeded` for a statement that calls any other function. Names are lowercase.
+    #[serde(skip)]
+    pub allowed_functions: Option<&'static [&'static str]>,
     /// Inverts each bit of the random numbers, for a run that shows which values depend on them.
     #[serde(skip)]
     pub inverts_random_numbers: bool,

@@ -10,10 +10,13 @@ import { Followers } from "../followers.js";
 import { Scheduler } from "../scheduler.js";
 import { Semaphore } from "../semaphore.js";
 import { AddonCalls } from "./addon.js";
+import { checkOutsideCallback, runInCallbackScope } from "./callback-scope.js";
 import { tryInlineQuery } from "./inline-queries.js";
 
 /** Each running call holds a thread. */
 const [MAX_LOCAL_READ_COUNT, MAX_WRITE_COUNT, MAX_OTHER_COUNT] = [4, 64, 16];
+/** The calls that wait for an open transaction. */
+const WRITER_KINDS = ["write", "queue", "begin"];
 const STATUS_INTERVAL_MS = 100;
 const CLOSED_REPLY = { error: formatError("Unavailable", "the call has not started") };
 /** The calls that never wait for the network, or whose number is limited by others. */
@@ -55,8 +58,13 @@ export class NativeChannel {
     return this.#closing || this.#offlineChange ? undefined : tryInlineQuery(this.#calls.native, sql, parameters, confirmedOnly, needsReadToken);
   }
 
+  runCallback(callback) {
+    return runInCallbackScope(this, callback);
+  }
+
   /** Resolves to the decoded result of the call `message`. */
   async sendCall(message) {
+    if (WRITER_KINDS.includes(message.kind)) checkOutsideCallback(this);
     const { result, error } = await (this.#opening ? this.#finishOpening() : this.#runCall(message));
     const value = decodeJson(error ?? result);
     if (message.kind !== "status") this.#scheduleStatusReport();

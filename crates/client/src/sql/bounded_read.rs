@@ -19,6 +19,15 @@ const MAX_PAGE_READ_COUNT: u32 = 64;
 const MAX_OUTPUT_BYTES: usize = 128 << 10;
 /// Bounds the single instructions that create a large value.
 const MAX_MEMORY_BYTES: u32 = 1 << 20;
+/// No limit interrupts a function. These take linear time, unlike `like` or `instr`, and return a value
+/// whose size is proportional to that of their arguments, unlike `randomblob` or `printf`.
+#[rustfmt::skip]
+const LINEAR_FUNCTIONS: &[&str] = &[
+    "->", "->>", "abs", "avg", "coalesce", "concat", "count", "date", "datetime", "group_concat",
+    "hex", "ifnull", "iif", "json", "json_array", "json_extract", "json_group_array", "json_object",
+    "julianday", "length", "lower", "max", "min", "nullif", "quote", "rank", "round", "row_number",
+    "substr", "sum", "time", "total", "typeof", "unixepoch", "upper",
+];
 
 /// Returns the view of a read, unless it has to be built or refreshed first.
 fn find_ready_view(shared: &mut Shared, options: ReadOptions) -> Option<View> {
@@ -60,6 +69,7 @@ impl Replica {
             create_read_token: needs_read_token,
             max_instruction_count: Some(MAX_INSTRUCTION_COUNT),
             max_output_bytes: Some(MAX_OUTPUT_BYTES),
+            allowed_functions: Some(LINEAR_FUNCTIONS),
             max_memory_bytes: Some(MAX_MEMORY_BYTES),
             ..create_read_options()
         };

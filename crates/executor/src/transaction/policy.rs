@@ -77,6 +77,12 @@ impl Transaction {
         prepared: &PreparedStatement,
     ) -> Result<()> {
         let (accesses, verb) = (&prepared.accesses, prepared.verb);
+        if let Some(allowed_names) = self.allowed_functions
+            && let Some(name) = (prepared.accesses.called_functions.iter())
+                .find(|name| !allowed_names.contains(&name.as_str()))
+        {
+            bail!(LimitExceeded, "the function {name} is not in `allowed_functions`");
+        }
         if self.deny_writes && prepared.is_write {
             bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
         }
