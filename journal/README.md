@@ -91,6 +91,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.
 - [quic-loop](decisions/quic-loop.md): One loop drives all connections of a QUIC socket.
 - [node-cpu](decisions/node-cpu.md): Work that a node does not need to do.
+- [work-per-wake](decisions/work-per-wake.md): The scripts of one wake, which of them a node can do without, and what sets the p99.
 - [request-path-cpu](decisions/request-path-cpu.md): A node decodes a write's prefetch only after a refusal; what remains above the roofline.
 - [worker-cpu](decisions/worker-cpu.md): Profiles of both fleets; a worker's messages are encoded once; what else was tried in workers, flushes and the build.
 - [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
