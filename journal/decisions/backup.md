@@ -73,3 +73,18 @@ The restored volume lists its previous id and last LSN, and `VolumeRecreated` ca
 The highest LSN of the page cache counts as seen. After a power loss the cache can have pages of a sync that the ledger has forgotten.
 
 `cluster rebuild` and `cluster force` could resume devices in the same way. They were left as released: their fault tests assert `unknown`.
+
+## Measurements
+
+[Performance](../../docs/reference/performance.md#backup-and-restore) has the figures and the command.
+
+**A wrong guess.** The first version copied 12 objects at a time, sized for objects of 16 MiB. But each small import makes objects of its own. At 63
+copies/s, 20,000 imports left the backup 283 s behind, and its newest point had 5,572 of the volumes. The limit now counts MiB: 192 in all, and 64 for one
+shard. The same imports, 2.4 GB in 79 s, then showed at most 38 s in samples 10 s apart. That is about three times the byte rate of 5,000 commits/s.
+The restored cluster had the same fault, with 2 copies for each shard: 788 MB took 37 s. With 16, 2,420 MB take 23 to 29 s.
+
+**Not measured.** The lag at 5,000 commits/s, 250,000 leases, a schema of 100 tables, terabytes, a wide-area link and Amazon S3. The process's peak of
+2.4 GB is ten times the bytes that it has in flight, and was not explained.
+
+**A review as an operator** found that a drill's cluster could continue the backup in production's target, which then refused production. A hold now records the
+newest point at the restore. The restored cluster may continue only from that one.
