@@ -8,7 +8,7 @@ mod rows;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::executor::block_on;
+use futures::{executor::block_on, future::BoxFuture};
 pub use lazypage_core::wire::{CommitKind, ConsumerInfo, Omission, SchemaChange, SchemaObject};
 use lazypage_core::{
     ErrorKind, Lsn, Result, TransactionId, VolumeId, error,
@@ -78,6 +78,8 @@ pub struct Consumer {
     name: String,
     decoder: CommitDecoder,
     has_caught_up: bool,
+    /// Started with the last read, so the time to process its commits does not add to the lag.
+    poll_timer: Option<BoxFuture<'static, ()>>,
 }
 
 impl Consumer {
@@ -87,13 +89,14 @@ impl Consumer {
     }
 
     /// Returns the oldest commits that are not acknowledged, perhaps none. So it returns the same
-    /// ones again until [`Self::acknowledge_commits`]. After a read that has caught up, it waits 250 ms.
+    /// ones again until [`Self::acknowledge_commits`]. Once it has caught up, it reads every 250 ms at most.
     ///
     /// Fails with `SnapshotExpired` while some volume's next commit is no longer retained.
     pub fn read_commits(&mut self) -> Result<Vec<FeedCommit>> {
-        if self.has_caught_up {
-            block_on(self.admin.transport.sleep(POLL_INTERVAL));
+        if let Some(timer) = self.poll_timer.take().filter(|_| self.has_caught_up) {
+            block_on(timer);
         }
+        self.poll_timer = Some(self.admin.transport.sleep(POLL_INTERVAL));
         let batches = decode_batches(
             self.admin.manage_feed(FeedOperation::Read { consumer: self.name.clone() })?,
         )?;
@@ -204,6 +207,7 @@ impl Admin {
             name: name.to_owned(),
             decoder: CommitDecoder::default(),
             has_caught_up: false,
+            poll_timer: None,
         }
     }
 
