@@ -256,6 +256,15 @@ class BindingDevice(Workload):
         is_queued: bool = False,
         is_background: bool = False,
     ) -> lazypage.WriteResult | None:
+        options: Event = {"mode": mode, "transaction_id": transaction_id}
+        options["background"] = is_background
+        submit_options = options | ({} if is_queued else {"retry": is_retry_enabled})
+        submit = functools.partial(self.submit_write, write, is_queued, based_on, submit_options)
+        return self.record_write(write, submit, retry=is_retry_enabled, **options)
+
+    def submit_write(
+        self, write: Write, is_queued: bool, based_on: str | None, options: Event
+    ) -> lazypage.WriteResult:
         statements = [
             lazypage.Statement(
                 statement["sql"],
@@ -264,19 +273,8 @@ class BindingDevice(Workload):
             )
             for statement in write.statements
         ]
-        options: Event = {"mode": mode, "transaction_id": transaction_id}
-        options["background"] = is_background
-        submit = (
-            self.replica.queue_script
-            if is_queued
-            else functools.partial(self.replica.execute, retry=is_retry_enabled)
-        )
-        return self.record_write(
-            write,
-            lambda: submit(statements, based_on=based_on, **options),
-            retry=is_retry_enabled,
-            **options,
-        )
+        submit = self.replica.queue_script if is_queued else self.replica.execute
+        return submit(statements, based_on=based_on, **options)
 
     def run_idempotent_write(self) -> None:
         write = self.generate_idempotent_write()

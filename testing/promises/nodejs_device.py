@@ -45,30 +45,18 @@ class NodejsDevice(BindingDevice):
         self.nodejs = NodejsReplica(Path(self.config.output_directory, "package"), options)
         self.replica = cast(lazypage.Replica, self.nodejs)
 
-    def execute_write(
-        self,
-        write: Write,
-        mode: Mode,
-        based_on: str | None = None,
-        transaction_id: str | None = None,
-        is_retry_enabled: bool = False,
-        is_queued: bool = False,
-        is_background: bool = False,
-    ) -> lazypage.WriteResult | None:
+    def submit_write(
+        self, write: Write, is_queued: bool, based_on: str | None, options: Event
+    ) -> Any:
         statements = [
             {key: statement[key] for key in ("sql", "bind")}
             | {"parameters": build_parameters(statement, write.operation_id)}
             for statement in write.statements
         ]
-        fields: Event = {"mode": mode, "background": is_background}
-        options: Event = fields | {"basedOn": based_on or []}
-        options |= {"transactionId": transaction_id} if transaction_id else {}
-        options |= {} if is_queued else {"retry": is_retry_enabled}
-        method = "queue" if is_queued else "execute"
-        submit = functools.partial(self.nodejs.run_call, method, statements, [], options)
-        return self.record_write(
-            write, submit, retry=is_retry_enabled, transaction_id=transaction_id, **fields
-        )
+        options = options | {"basedOn": based_on or []}
+        if transaction_id := options.pop("transaction_id"):
+            options["transactionId"] = transaction_id
+        return self.nodejs.run_call("queue" if is_queued else "execute", statements, [], options)
 
     def run_reader_thread(self) -> None:
         while True:
