@@ -43,4 +43,10 @@ lost store disk, beside the dead machine and the restored memory.
 a rollback may restore the machine's memory. 400 seeds of `pages` had 860 resumptions, 83 restored machines and no violation.
 `zones/process_crash_beside_lost_zone` and the promise check's `crash_after_death` use real processes and stores.
 
+| Mutation | Tests of `resumption.rs` that fail |
+| --- | --- |
+| A refused claim resumes anyway | The restored machine, and the force |
+| The record is not compared | The reboot, and the older disk |
+| The first query uses a new incarnation | The restored machine, and the other machine with the same id |
+
 Three tests of `cluster recover` and one of `cluster status` killed processes to model a power loss. They now also delete the record.

@@ -68,3 +68,18 @@ The browser module grew by 121 KB after gzip, together with three other features
   follow every `with` attribute.
 - Serde writes `[u8; 16]` as 16 integers, which take up to two bytes each in CBOR. The encoder writes a byte string instead.
 - Tests that wrote a tuple in place of a struct failed, since only postcard encodes the two alike.
+
+## The rolling upgrade in CI
+
+`upgrade/rolling_upgrade_and_rollback_under_load` upgrades, rolls back and upgrades three machines from a pinned earlier commit, while that
+commit's devices run under its history check. It takes about 35 s.
+
+| Earlier commit | Verdict |
+| --- | --- |
+| The first one with format version 4 | Rejected. Every field that 0.4.0 has gained since would need a cluster version, for a release that never existed |
+| **The oldest one that reads all that 0.4.0 writes by default** | Chosen. After the release, it becomes the release's commit |
+
+So no real field is behind a cluster version yet. A test hook lets the later servers claim one more version, which exercises the raise and the refusal
+of a later rollback. The case can fail: from a commit that was 20 minutes older, the earlier servers halted on `field 6 of Rows`, and the rollback never became ready.
+
+A review of the cluster version found no wrong result. A force of the metadata group can lower it, and `finish-upgrade` does not check the stores. The manual states both.
