@@ -178,6 +178,22 @@ impl ReplicaState {
         (request, attempt)
     }
 
+    /// Makes `request` ask for the changed pages of the working set instead of sending its queries. The
+    /// device then runs the pins itself before it moves.
+    pub(crate) fn replace_scripts_by_pages(
+        &mut self,
+        request: &mut SyncRequest,
+        attempt: &mut SyncAttempt,
+    ) {
+        let (prefetch, working_set) = (&mut request.prefetch, self.cache.get_working_set());
+        let used = &*working_set.get_recent_pages() | &**working_set.get_pinned_pages();
+        for held in &prefetch.held {
+            *prefetch.pages |= &*held.pages & &used;
+        }
+        (prefetch.scripts, prefetch.pinned_script_count) = (Vec::new(), 0);
+        (attempt.scripts, attempt.pin_candidates) = (Vec::new(), None);
+    }
+
     /// Applies one frame of the reply, and returns the number of pages in it.
     pub fn apply_sync_frame(&mut self, attempt: &mut SyncAttempt, frame: Frame) -> Result<usize> {
         match frame {

@@ -16,7 +16,7 @@ use lazypage_core::{
 };
 use lazypage_replica::{Backoff, SyncId, SyncOutcome};
 
-use super::Event;
+use super::{Event, SyncPolicy};
 use crate::{
     Replica,
     data_version::DataVersion,
@@ -106,6 +106,8 @@ pub(crate) struct Follower {
     /// The next sync is due at this time, and at once if it is zero.
     sync_due_time: Duration,
     earliest_sync_time: Duration,
+    /// Whether only a match of the filter has made the next sync due.
+    is_notified: bool,
     /// Since when a watch has lacked dependencies, and the replica has not synced.
     unfiltered_time: Option<Duration>,
     /// After a failure, no call starts before this time.
@@ -186,8 +188,9 @@ impl Follower {
         let has_unsynced_commit = shared.state.get_live_entry_count() > 0
             && !(inputs.has_undecided_write || inputs.is_sync_arriving);
         if std::mem::take(&mut shared.live.needs_sync) {
-            self.sync_due_time = Duration::ZERO;
+            (self.sync_due_time, self.is_notified) = (Duration::ZERO, false);
         }
+        self.is_notified &= !has_miss && shared.live.get_sync_policy() < SyncPolicy::EveryCommit;
         let sync_time = match &self.sync {
             Some(sync) if sync.finished_sync_count == inputs.finished_sync_count => Duration::MAX,
             None if has_miss || has_unsynced_commit => Duration::ZERO,
@@ -222,8 +225,11 @@ impl Follower {
         let earlier_start = self.cancel_sync(&mut engine.lock());
         let start = earlier_start.map_or_else(|| replica.begin_sync(), Ok)?;
         let mut shared = engine.lock();
-        let (id, finished_sync_count) =
-            (shared.request_sync(Vec::new(), None), shared.get_finished_sync_count());
+        let id = match std::mem::take(&mut self.is_notified) {
+            true => shared.request_sync_without_scripts(),
+            false => shared.request_sync(Vec::new(), None),
+        };
+        let finished_sync_count = shared.get_finished_sync_count();
         self.sync = Some(RunningSync { id, start, finished_sync_count });
         let jitter = LEASE_REFRESH_PERIOD * (engine.client.generate_random_number() % 256) as u32;
         self.sync_due_time = now + LEASE_REFRESH_PERIOD + jitter / 256;
@@ -334,6 +340,7 @@ impl Follower {
                 // A sync since the subscription may have reached that head already.
                 let own = engine.lock().state.get_snapshot().map(|snapshot| snapshot.id);
                 if !own.zip(head).is_some_and(|(own, head)| own != since && own.lsn >= head.lsn) {
+                    self.is_notified |= !self.sync_due_time.is_zero();
                     self.sync_due_time = Duration::ZERO;
                 }
             }

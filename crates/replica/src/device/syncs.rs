@@ -46,6 +46,8 @@ struct Request {
     scripts: Vec<Script>,
     /// Whether the only script is a read whose rows the server may compute.
     accepts_rows: bool,
+    /// See [`Device::request_sync_without_scripts`].
+    omits_scripts: bool,
     ticket: Option<Ticket>,
     /// Its snapshot must include the commits of the entries below this sequence.
     end_sequence: u64,
@@ -164,6 +166,12 @@ impl Device {
         self.add_sync_request(request)
     }
 
+    /// Like [`Self::request_sync`], for a replica that is only a few commits behind. The server runs no
+    /// SQL for it. A pinned query that has come to need another page costs a further round trip.
+    pub fn request_sync_without_scripts(&mut self) -> SyncId {
+        self.add_sync_request(Request { omits_scripts: true, ..Request::default() })
+    }
+
     /// Returns the result of the sync `id`, once it has one.
     pub fn get_sync_result(&self, id: SyncId) -> Option<&Result<SyncOutcome>> {
         self.syncs.requests.get(&id)?.result.as_ref()
@@ -194,6 +202,9 @@ impl Device {
         let (mut request, mut attempt) = self.state.start_sync(lease_id, time_ms, scripts);
         if accepts_rows {
             attempt.request_rows(&mut request);
+        }
+        if self.syncs.find_request(kind).is_some_and(|request| request.omits_scripts) {
+            self.state.replace_scripts_by_pages(&mut request, &mut attempt);
         }
         request.only_if_refused = kind == SyncKind::IfRefused;
         if self.access != Some(Access::Read) {
