@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import resource
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
@@ -103,6 +104,20 @@ def queue_write_and_die(volume: str, location: dict[str, Any]) -> None:
     os.kill(os.getpid(), signal.SIGKILL)
 
 
+def run_dying_worker(volume: str, location: dict[str, Any]) -> None:
+    worker = SPAWN.Process(target=queue_write_and_die, args=(volume, location))
+    worker.start()
+    worker.join()
+    assert worker.exitcode == -signal.SIGKILL
+
+
+def wait_for_marker_count(expected_count: int) -> None:
+    deadline = time.monotonic() + 120
+    while len(list(Path("web").rglob("lazypage-upload"))) > expected_count:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
 @pytest.mark.parametrize("has_root", [False, True])
 def test_the_outbox_of_a_dead_worker_is_uploaded(
     create_volume: Callable[[str], str], read_committed_rows: ReadRows, has_root: bool
@@ -113,14 +128,8 @@ def test_the_outbox_of_a_dead_worker_is_uploaded(
     volume = create_volume(SCHEMA)
     # Under a root, the survivor need not have opened the volume.
     with closing(lazypage.connect(create_volume(SCHEMA) if has_root else volume, **location)):
-        worker = SPAWN.Process(target=queue_write_and_die, args=(volume, location))
-        worker.start()
-        worker.join()
-        assert worker.exitcode == -signal.SIGKILL
-        deadline = time.monotonic() + 120
-        while len(list(Path("web").rglob("lazypage-upload"))) > 1:
-            assert time.monotonic() < deadline
-            time.sleep(0.1)
+        run_dying_worker(volume, location)
+        wait_for_marker_count(1)
     assert read_committed_rows(volume, READ_COUNT) == [(1,)]
 
 
@@ -154,3 +163,33 @@ def test_max_staleness_skips_only_the_syncs_of_recent_reads(volume: str) -> None
 def test_a_shared_replica_is_deleted_with_its_marker(volume: str) -> None:
     lazypage.connect(volume, "web", shared=True).replica.delete()
     assert not Path("web").exists()
+
+
+def create_token(volume: str, device: str) -> str:
+    flags = ["--volume", volume, "--access", "submit", "--device", device]
+    return subprocess.check_output(["lazypage", "token", "create", *flags], text=True).strip()
+
+
+def test_only_its_own_device_uploads_a_write_under_a_root(
+    volume: str, read_committed_rows: ReadRows
+) -> None:
+    def read_count(token: str | None) -> object:
+        with closing(lazypage.connect(volume, replica_root="web", token=token)) as connection:
+            return connection.execute(READ_COUNT).fetchall()[0][0]
+
+    location = {"replica_root": "web", "token": create_token(volume, "ana")}
+    run_dying_worker(volume, location)
+    assert read_count(None) == 0
+    # A sweep has passed once it has uploaded a later write of this process's own device.
+    run_dying_worker(volume, {"replica_root": "web"})
+    wait_for_marker_count(2)
+    assert read_committed_rows(volume, READ_COUNT) == [(1,)]
+    assert read_count(create_token(volume, "ana")) == 2
+
+
+def test_new_tokens_and_missing_volumes_leave_no_directories(volume: str) -> None:
+    for device in ("ana", "ben", "ana", "cem"):
+        lazypage.connect(volume, replica_root="web", token=create_token(volume, device)).close()
+    with pytest.raises(lazypage.Error, match="VolumeNotFound"):
+        lazypage.connect("missing", replica_root="web")
+    assert len(list(Path("web").rglob("lazypage-replica"))) == len(os.listdir("web")) == 1

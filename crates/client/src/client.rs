@@ -156,6 +156,12 @@ impl Client {
         self.token.lock().access
     }
 
+    /// Returns the device that the token names.
+    #[cfg(feature = "native")]
+    pub(crate) fn get_device(&self) -> Option<String> {
+        self.token.lock().device.clone()
+    }
+
     /// Replaces `expired`, unless another thread has. Returns `false` if there is no callback.
     pub(crate) fn refresh_token(&self, expired: &str) -> Result<bool> {
         let refresher = self.refresher.as_ref().map(|refresher| refresher.lock());

@@ -163,12 +163,14 @@ impl Entry {
             Some(directory) if state.was_offline => {
                 (directory.clone(), FileStore::open(directory)?)
             }
-            previous => self.location.open_free_slot(&self.volume, previous.as_deref())?,
+            previous => {
+                self.location.open_free_slot(&self.client, &self.volume, previous.as_deref())?
+            }
         };
         let replica =
             self.client.open_replica_in(&self.volume, Arc::new(store), self.options.clone())?;
         if self.location.is_shared() {
-            slots::mark_slot(&directory, &self.volume, self.client.get_access())?;
+            slots::mark_slot(&directory, &self.volume, &self.client)?;
         }
         if state.was_offline {
             replica.set_offline(true);

@@ -1,4 +1,4 @@
-//! The client's token, and the access level that it states. Only the servers verify it.
+//! The client's token, and the access level and the device that it states. Only the servers verify it.
 
 use std::sync::Arc;
 
@@ -10,20 +10,26 @@ pub(crate) struct Token {
     pub text: Arc<str>,
     /// Absent if `text` is not a JWT with the claim `acc`.
     pub access: Option<Access>,
+    /// The claim `sub`.
+    #[cfg_attr(not(feature = "native"), expect(dead_code))]
+    pub device: Option<String>,
 }
 
 #[derive(Deserialize)]
-struct AccessClaim {
+struct Claims {
     #[serde(rename = "acc")]
     access: Access,
+    #[serde(rename = "sub")]
+    device: Option<String>,
 }
 
 impl Token {
     pub fn parse(text: &str) -> Self {
         let payload =
             text.split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
-        let claim = payload.and_then(|json| serde_json::from_slice::<AccessClaim>(&json).ok());
-        Self { text: text.into(), access: claim.map(|claim| claim.access) }
+        let claim = payload.and_then(|json| serde_json::from_slice::<Claims>(&json).ok());
+        let (access, device) = claim.map(|claim| (claim.access, claim.device)).unzip();
+        Self { text: text.into(), access, device: device.flatten() }
     }
 }
 

@@ -101,10 +101,9 @@ def connect(
 
     config_path = config or os.environ.get("LAZYPAGE_CONFIG", "")
     token_text = token or os.environ.get("LAZYPAGE_TOKEN")
-    location = (os.path.realpath(path), directory is None)
-    key = (volume, location, os.path.realpath(config_path), offline, token_text)
-    is_retained = directory is None or max_staleness is not None
-    reference = ReplicaReference(key, open_replica, cache_bytes, is_retained)
+    paths = (os.path.realpath(path), os.path.realpath(config_path))
+    location = (volume, paths, directory is None, offline)
+    reference = ReplicaReference(location, token_text, open_replica, cache_bytes)
     try:
         connection = Connection(
             reference.replica,
@@ -119,8 +118,11 @@ def connect(
         if not reference.replica.get_status().is_offline:
             connection._native.sync_without_report()
     except BaseException:
-        reference.release_replica()
+        # The name of a volume that does not exist must not leave a directory in the root.
+        reference.release_replica(deletes_if_unsynced=directory is None)
         raise
+    if directory is None or max_staleness is not None:
+        reference.retain_replica()
     connection._reference = reference
     return connection
 

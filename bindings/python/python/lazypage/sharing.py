@@ -1,12 +1,13 @@
 """Lets the connections of one process share a replica directory, as a connection pool needs."""
 
+import contextlib
 import os
 import threading
 import weakref
 from collections.abc import Callable, Hashable
 
 from ._native import Replica
-from .errors import build_error
+from .errors import Error, build_error
 
 _lock = threading.RLock()
 _shared_replicas: weakref.WeakValueDictionary[Hashable, "SharedReplica"] = (
@@ -26,20 +27,29 @@ class SharedReplica:
         self.users: weakref.WeakSet[ReplicaReference] = weakref.WeakSet()
 
 
+def _end_retention(location: Hashable) -> None:
+    shared = _retained_replicas.pop(location, None)
+    if shared is not None and not shared.users:
+        shared.replica.close()
+
+
 class ReplicaReference:
-    """One connection's use of a replica. References with equal keys share the replica."""
+    """One connection's use of a replica. Those with equal `location` and `token` share it."""
 
     def __init__(
         self,
-        key: Hashable,
+        location: Hashable,
+        token: str | None,
         open_replica: Callable[[], Replica],
         cache_bytes: int | None,
-        is_retained: bool,
     ) -> None:
-        key = self._key = (os.getpid(), key)
+        self._location = (os.getpid(), location)
+        key = (self._location, token)
         with _lock:
             shared = _shared_replicas.get(key)
             if shared is None or shared.replica.is_closed:
+                # Otherwise each new token would take a further directory and lease.
+                _end_retention(self._location)
                 shared = _shared_replicas[key] = SharedReplica(open_replica(), cache_bytes)
             if cache_bytes not in (None, shared.cache_bytes):
                 message = (
@@ -48,15 +58,26 @@ class ReplicaReference:
                 )
                 raise build_error({"error": "InvalidArgument", "message": message})
             shared.users.add(self)
-            if _retained_replicas.pop(key, None) or is_retained:
-                _retained_replicas[key] = shared
-            if len(_retained_replicas) > _MAX_RETAINED_COUNT:
-                del _retained_replicas[next(iter(_retained_replicas))]
         self._shared = shared
         self.replica = shared.replica
 
-    def release_replica(self) -> None:
+    def retain_replica(self) -> None:
+        """Keeps the replica after its last connection, until another token uses its location."""
+        with _lock:
+            _end_retention(self._location)
+            _retained_replicas[self._location] = self._shared
+            if len(_retained_replicas) > _MAX_RETAINED_COUNT:
+                _end_retention(next(iter(_retained_replicas)))
+
+    def release_replica(self, deletes_if_unsynced: bool = False) -> None:
+        """With `deletes_if_unsynced`, the last user deletes a replica that has never had data."""
         with _lock:
             self._shared.users.discard(self)
-            if not self._shared.users and self._key not in _retained_replicas:
-                self.replica.close()
+            if self._shared.users or _retained_replicas.get(self._location) is self._shared:
+                return
+            # The deletion is refused if the outbox has a write.
+            with contextlib.suppress(Error):
+                if deletes_if_unsynced and self.replica.get_status().lsn is None:
+                    self.replica.set_offline(True)
+                    self.replica.delete()
+            self.replica.close()

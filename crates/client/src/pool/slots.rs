@@ -11,7 +11,7 @@ use std::{
 use lazypage_core::{Access, Digest, ErrorKind, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileStore, Replica};
+use crate::{Client, FileStore, Replica};
 
 const MAX_SLOT_COUNT: usize = 1024;
 const SLOT_PREFIX: &str = "process-";
@@ -36,8 +36,22 @@ pub enum ReplicaLocation {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Marker {
     pub volume: String,
-    /// The level of the token that has queued its writes.
-    pub access: Option<Access>,
+    /// The claims of the token that has queued its writes.
+    pub device: Option<String>,
+    access: Option<Access>,
+}
+
+impl Marker {
+    /// Returns whether `client` may upload the slot's writes. Another device's token would bypass a
+    /// revocation and table limits, and a `submit` token would withdraw `strict` writes.
+    pub fn permits_upload(&self, client: &Client) -> bool {
+        client.get_device() == self.device
+            && client.get_access() >= self.access.min(Some(Access::Write))
+    }
+
+    pub fn read(slot: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(slot.join(MARKER_NAME)).ok()?).ok()
+    }
 }
 
 /// Returns a file name that no other volume has, also where names ignore case.
@@ -83,9 +97,11 @@ impl ReplicaLocation {
         }
     }
 
-    /// Locks the slot `preferred`, or else the first one that no process has open.
+    /// Locks the slot `preferred`, or else the first one that no process has open. It skips the slots
+    /// whose writes `client` may not upload, except for a directory that the application has named.
     pub(super) fn open_free_slot(
         &self,
+        client: &Client,
         volume: &str,
         preferred: Option<&Path>,
     ) -> Result<(PathBuf, FileStore)> {
@@ -93,6 +109,9 @@ impl ReplicaLocation {
         for slot in preferred.map(Path::to_owned).into_iter().chain(iterate_slots(&directory)) {
             match FileStore::open(&slot) {
                 Err(error) if error.kind == ErrorKind::ReplicaLocked && self.is_shared() => {}
+                Ok(_)
+                    if slot != self.get_path()
+                        && Marker::read(&slot).is_some_and(|it| !it.permits_upload(client)) => {}
                 result => return Ok((slot, result?)),
             }
         }
@@ -107,21 +126,18 @@ impl ReplicaLocation {
 }
 
 /// Returns the slots of `directory` that have a marker.
-pub(super) fn list_marked_slots(directory: &Path) -> Vec<(PathBuf, Marker)> {
-    let read_marker = |slot: PathBuf| {
-        let marker = serde_json::from_slice(&fs::read(slot.join(MARKER_NAME)).ok()?).ok()?;
-        Some((slot, marker))
-    };
+pub(super) fn list_marked_slots(directory: &Path) -> Vec<PathBuf> {
     let is_slot =
         |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with(SLOT_PREFIX);
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let slots = entries.filter(is_slot).map(|entry| entry.path());
-    slots.chain([directory.to_owned()]).filter_map(read_marker).collect()
+    slots.chain([directory.to_owned()]).filter(|slot| slot.join(MARKER_NAME).exists()).collect()
 }
 
 /// Marks the locked `slot`. The marker needs no fsync: without it, the slot's next sync uploads.
-pub(super) fn mark_slot(slot: &Path, volume: &str, access: Option<Access>) -> Result<()> {
-    let (path, marker) = (slot.join(MARKER_NAME), Marker { volume: volume.into(), access });
+pub(super) fn mark_slot(slot: &Path, volume: &str, client: &Client) -> Result<()> {
+    let (device, access) = (client.get_device(), client.get_access());
+    let (path, marker) = (slot.join(MARKER_NAME), Marker { volume: volume.into(), device, access });
     let text = serde_json::to_vec(&marker).map_err(std::io::Error::from);
     text.and_then(|text| fs::write(&path, text))
         .map_err(|cause| error!(Io, "{}: {cause}", path.display()))

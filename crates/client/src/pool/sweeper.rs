@@ -1,14 +1,14 @@
 //! The pool's thread. It closes idle replicas, and uploads the outboxes that no process has open.
 
 use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
 };
 
-use lazypage_core::{Access, Result, error};
+use lazypage_core::{Result, error};
 
 use super::{
     Entry, Pool, ReplicaLocation,
@@ -19,14 +19,21 @@ use crate::{Client, FileStore, ReplicaOptions};
 /// The stack of a main thread, since an upload can run the SQL of its writes.
 const STACK_BYTES: usize = 8 << 20;
 
-/// The client and the options with which a location was opened last.
-type Opener = (Client, ReplicaOptions);
+/// Beyond this, the pool forgets the clients that it has used least recently.
+const MAX_OPENER_COUNT: usize = 16_384;
 
-#[derive(Clone, Default)]
+/// The client and the options with which a device has last opened a volume.
+#[derive(Clone)]
+struct Opener {
+    client: Client,
+    options: ReplicaOptions,
+    time_us: u64,
+}
+
+#[derive(Default)]
 pub(super) struct Sweeper {
-    locations: BTreeMap<ReplicaLocation, Opener>,
-    /// By a volume's directory in a root, since each volume may need its own token.
-    volume_openers: BTreeMap<PathBuf, Opener>,
+    /// By location, device and volume.
+    openers: BTreeMap<(ReplicaLocation, Option<String>, String), Opener>,
     has_thread: bool,
 }
 
@@ -44,10 +51,27 @@ impl Sweeper {
             thread.map_err(|cause| error!(Io, "cannot start a thread: {cause}"))?;
             self.has_thread = true;
         }
-        let opener = (entry.client.clone(), entry.options.clone());
-        self.volume_openers.insert(entry.location.get_directory(&entry.volume), opener.clone());
-        self.locations.insert(entry.location.clone(), opener);
+        let key = (entry.location.clone(), entry.client.get_device(), entry.volume.clone());
+        let (client, options) = (entry.client.clone(), entry.options.clone());
+        self.openers.insert(key, Opener { client, options, time_us: entry.pool.get_time_us() });
+        if self.openers.len() > MAX_OPENER_COUNT {
+            let mut times = Vec::from_iter(self.openers.values().map(|opener| opener.time_us));
+            let oldest_kept_time = *times.select_nth_unstable(MAX_OPENER_COUNT / 4).1;
+            self.openers.retain(|_, opener| opener.time_us >= oldest_kept_time);
+        }
         Ok(())
+    }
+
+    /// Returns an opener of the marker's device. It prefers that of the volume, whose token covers it.
+    fn find_opener(&self, location: &ReplicaLocation, marker: &Marker) -> Option<Opener> {
+        let create_key =
+            |volume: &str| (location.clone(), marker.device.clone(), volume.to_owned());
+        let of_device = self.openers.range(create_key("")..);
+        let of_device =
+            of_device.take_while(|(key, _)| key.0 == *location && key.1 == marker.device);
+        let newest = || of_device.map(|(_, opener)| opener).max_by_key(|opener| opener.time_us);
+        let is_permitted = |opener: &&Opener| marker.permits_upload(&opener.client);
+        self.openers.get(&create_key(&marker.volume)).filter(is_permitted).or_else(newest).cloned()
     }
 }
 
@@ -73,35 +97,30 @@ impl Pool {
     }
 
     fn upload_abandoned_outboxes(&self) {
-        let Sweeper { locations, volume_openers, .. } = self.sweeper.lock().clone();
-        for (location, opener) in &locations {
-            for directory in location.list_directories() {
-                let opener = volume_openers.get(&directory).unwrap_or(opener);
-                for (slot, marker) in list_marked_slots(&directory) {
-                    // The slot of a running process is locked. After any failure, the next sweep tries again.
-                    let _ = upload_outbox(&slot, &marker, opener);
-                }
+        let locations =
+            BTreeSet::from_iter(self.sweeper.lock().openers.keys().map(|key| key.0.clone()));
+        for location in locations {
+            if !location.get_path().exists() {
+                self.sweeper.lock().openers.retain(|key, _| key.0 != location);
+            }
+            for slot in location.list_directories().iter().flat_map(|it| list_marked_slots(it)) {
+                // The slot of a running process is locked. After any failure, the next sweep tries again.
+                let _ = self.upload_outbox(&location, &slot);
             }
         }
-        for directory in volume_openers.keys().filter(|directory| !directory.exists()) {
-            self.sweeper.lock().volume_openers.remove(directory);
-        }
-        for location in locations.keys().filter(|location| !location.get_path().exists()) {
-            self.sweeper.lock().locations.remove(location);
-        }
     }
-}
 
-fn upload_outbox(slot: &Path, marker: &Marker, (client, options): &Opener) -> Result<()> {
-    // A sync with a `submit` token would withdraw the `strict` writes.
-    if client.get_access() < marker.access.min(Some(Access::Write)) {
-        return Ok(());
+    fn upload_outbox(&self, location: &ReplicaLocation, slot: &Path) -> Result<()> {
+        let store = Arc::new(FileStore::open(slot)?);
+        // Only under the lock does the marker describe the outbox.
+        let Some(marker) = Marker::read(slot) else { return Ok(()) };
+        let opener = self.sweeper.lock().find_opener(location, &marker);
+        let Some(Opener { client, options, .. }) = opener else { return Ok(()) };
+        let replica = client.open_replica_in(&marker.volume, store, options)?;
+        if has_undecided_write(&replica) && marker.permits_upload(&client) {
+            replica.sync_before_write(&[])?;
+        }
+        unmark_if_uploaded(slot, &replica);
+        Ok(())
     }
-    let store = Arc::new(FileStore::open(slot)?);
-    let replica = client.open_replica_in(&marker.volume, store, options.clone())?;
-    if has_undecided_write(&replica) {
-        replica.sync_before_write(&[])?;
-    }
-    unmark_if_uploaded(slot, &replica);
-    Ok(())
 }
