@@ -184,7 +184,9 @@ def test_only_its_own_device_uploads_a_write_under_a_root(
     run_dying_worker(volume, {"replica_root": "web"})
     wait_for_marker_count(2)
     assert read_committed_rows(volume, READ_COUNT) == [(1,)]
-    assert read_count(create_token(volume, "ana")) == 2
+    read_count(create_token(volume, "ana"))
+    wait_for_marker_count(1)
+    assert read_committed_rows(volume, READ_COUNT) == [(2,)]
 
 
 def test_new_tokens_and_missing_volumes_leave_no_directories(volume: str) -> None:
