@@ -192,6 +192,6 @@ def test_only_its_own_device_uploads_a_write_under_a_root(
 def test_new_tokens_and_missing_volumes_leave_no_directories(volume: str) -> None:
     for device in ("ana", "ben", "ana", "cem"):
         lazypage.connect(volume, replica_root="web", token=create_token(volume, device)).close()
-    with pytest.raises(lazypage.Error, match="VolumeNotFound"):
+    with pytest.raises(lazypage.Error, match="no volume is named"):
         lazypage.connect("missing", replica_root="web")
     assert len(list(Path("web").rglob("lazypage-replica"))) == len(os.listdir("web")) == 1
