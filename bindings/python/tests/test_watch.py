@@ -9,15 +9,14 @@ import pytest
 
 import lazypage
 
+SCHEMA = """CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT);
+    INSERT INTO job VALUES (1, 'open'), (2, 'open')"""
 READ_STATUS = "SELECT status FROM job WHERE id = ?"
 
 
 @pytest.fixture
 def volume(create_volume: Callable[[str], str]) -> str:
-    return create_volume(
-        "CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT);"
-        "INSERT INTO job VALUES (1, 'open'), (2, 'open')"
-    )
+    return create_volume(SCHEMA)
 
 
 def test_a_watch_yields_changed_rows_and_usable_tokens(volume: str) -> None:
