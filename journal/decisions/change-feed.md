@@ -48,6 +48,19 @@ target of 2 s. Not built.
 
 The node that a consumer contacts holds the replies of up to 32 shards. So a reply omits a commit above 1 MiB, and the client asks for that one by itself.
 
+## Cost
+
+`benchmarks/feed.py` alternates windows of 12 s without and with `feed consume --follow`, at 3,000 `checked` commits/s on 6,000 volumes. Release builds
+ran on a 32-core machine with a load average of 60 to 120, so the lags include waits for a processor. No quiet machine was measured.
+
+| Consumer | Server CPU per commit, without; with | Added | Lag p99 |
+| --- | --- | --- | --- |
+| Sleeps 250 ms after each batch | 1.39; 1.69, 1.45; 1.62, 1.37; 1.45 ms | 21%, 12%, 6% | 2.5, 1.0, 0.9 s |
+| **Starts a read every 250 ms** | 1.38; 1.48, 1.49; 1.52, 1.42; 1.59 ms | 7%, 2%, 12% | 1.1, 1.3, 0.6 s |
+
+The windows vary more than the two rows do, so the gain of that change is not shown. The first window of the first row missed the target of 2 s.
+Without a consumer, a commit tests whether one map is empty.
+
 ## What is left
 
 - A commit above 64 MiB has no rows. Streaming them would lift that, but the interface is one value for each commit.

@@ -49,6 +49,11 @@ To the planner, all of the parent's history is garbage in the fork. It would rew
 not merge what another volume shares. The parent does, because nightly forks would otherwise freeze more and more of its layers.
 A relocation copies a shared extent once for all volumes in its plan.
 
+## Cost
+
+A fork of 1.2 GB took 25 to 29 ms in three runs, with the start of the command. The time includes one flush of the shard, if the snapshot needs it.
+A volume of 20 GB was not measured. Its command copies about as many manifest entries, since they share their lists of extents.
+
 ## Tests
 
 - `crates/shard/tests/replica/forks.rs` replaces volumes by forks of leased snapshots, under faults and constant collection, and compares pages,
