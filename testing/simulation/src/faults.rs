@@ -107,7 +107,7 @@ impl FaultInjector {
             7..9 => world.crash_nodes([node_id]).await,
             9 => {
                 world.count_event("power_losses");
-                world.crash_nodes(world.disks.keys().copied()).await;
+                world.cut_all_power().await;
                 world.start_stopped_nodes().await;
             }
             10..14 => self.damage_disk().await,

@@ -295,6 +295,12 @@ impl World {
         futures::future::join_all(hosts.iter().map(|host| host.shutdown())).await;
     }
 
+    /// Cuts the power of all machines at the same instant, so that none keeps its sync record.
+    pub async fn cut_all_power(&self) {
+        self.crash_nodes(self.disks.keys().copied()).await;
+        self.disks.values().for_each(MemoryDisk::cut_power);
+    }
+
     /// Replaces the disk of a stopped node, which also loses its stored topology.
     pub fn replace_disk(&self, node_id: NodeId, image: DiskImage) {
         self.disks[&node_id].set_image(image);

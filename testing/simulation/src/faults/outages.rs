@@ -112,7 +112,7 @@ impl FaultInjector {
         // One survivor may lack the last commits, and the other may lose its disk.
         self.partition_network(self.choose_node(Some(node_id)));
         sleep(random_range(Duration::ZERO..Duration::from_millis(1500))).await;
-        world.crash_nodes(world.disks.keys().copied()).await;
+        world.cut_all_power().await;
         if self.damaged_node.is_none() && random_bool(0.3) {
             self.restart_with_bad_disk(self.choose_node(Some(node_id))).await;
         }
