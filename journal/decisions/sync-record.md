@@ -40,7 +40,7 @@ lost store disk, beside the dead machine and the restored memory.
 
 ## Tests
 `crates/consensus/tests/resumption.rs` has each row of the first table. In the seeded simulation, half of all crashes keep the record, and
-a rollback may restore the machine's memory. 400 seeds of `pages` had 860 resumptions, 83 restored machines and no violation.
+a rollback may restore the machine's memory. 1,900 seeds of `pages` had 4,126 resumptions, 340 restored machines and no violation.
 `zones/process_crash_beside_lost_zone` and the promise check's `crash_after_death` use real processes and stores.
 
 | Mutation | Tests of `resumption.rs` that fail |

@@ -82,4 +82,5 @@ commit's devices run under its history check. It takes about 35 s.
 So no real field is behind a cluster version yet. A test hook lets the later servers claim one more version, which exercises the raise and the refusal
 of a later rollback. The case can fail: from a commit that was 20 minutes older, the earlier servers halted on `field 6 of Rows`, and the rollback never became ready.
 
-A review of the cluster version found no wrong result. A force of the metadata group can lower it, and `finish-upgrade` does not check the stores. The manual states both.
+A review of the cluster version found no wrong result. `finish-upgrade` used to succeed without effect while a node was not upgraded, and to fail just
+after a restart, when a new controller had no heartbeats yet. It now refuses the first, and retries for 5 s. A force of the metadata group can lower it, and `finish-upgrade` does not check the stores. The manual states both.

@@ -17,12 +17,6 @@ pub const MAX_CLUSTER_VERSION: u32 = 4;
 pub(crate) const FIRST_CLUSTER_VERSION: u32 = 4;
 
 impl ClusterStatus {
-    /// Returns the highest cluster version that every live node supports.
-    pub fn find_supported_version(&self) -> Option<u32> {
-        let live_nodes = self.nodes.values().filter(|node| node.is_live);
-        live_nodes.map(|node| node.max_cluster_version).min()
-    }
-
     /// Fails if the cluster version cannot be raised to `version` now.
     pub(crate) fn check_version_support(&self, version: u32) -> Result<(), Error> {
         if version <= self.topology.cluster_version {

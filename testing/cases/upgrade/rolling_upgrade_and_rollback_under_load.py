@@ -13,7 +13,15 @@ import subprocess
 import threading
 from pathlib import Path
 
-from support import EXECUTABLE, check_result, describe_exit, exit_with_status, get_json, start_call
+from support import (
+    EXECUTABLE,
+    check_result,
+    describe_exit,
+    exit_with_status,
+    get_json,
+    start_call,
+    wait_until,
+)
 from support.deployment import get_release_directory
 from support.zones import ZonedDeployment
 
@@ -78,6 +86,22 @@ def restart_machines(executable: Path, step: str) -> None:
             assert not result.returncode, describe_exit(result)
 
 
+def check_partial_upgrade() -> None:
+    """Upgrades only machine 1."""
+    select_executable(EXECUTABLE)
+    deployment.stop_machines(1)
+    deployment.start_machine(1)
+    assert deployment.wait_until_ready(timeout=60) and deployment.wait_for_stores()
+
+    def has_later_node() -> bool:
+        nodes = get_json("cluster", "status")["nodes"]
+        return any((node["max_cluster_version"] or 0) > earlier_version for node in nodes)
+
+    assert wait_until(has_later_node)
+    result = deployment.run_client("cluster", "finish-upgrade")
+    check_result("finish-upgrade is refused midway", result.returncode == 1, describe_exit(result))
+
+
 sleeper = ("sql", "jobs", "--json", "--replica", deployment.create_path())
 writer = ("sql", "jobs", "--replica", deployment.create_path())
 for setup_arguments in (
@@ -91,6 +115,7 @@ earlier_version = get_json("cluster", "status")["cluster_version"]
 
 load = start_call(run_loads)
 assert load_started.wait(timeout=120)
+check_partial_upgrade()
 restart_machines(EXECUTABLE, "upgrade")
 restart_machines(EARLIER_EXECUTABLE, "rollback")
 restart_machines(EXECUTABLE, "second upgrade")

@@ -1,6 +1,6 @@
 //! Drains, activates and removes nodes and stores. Each change can be repeated after an interruption.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lazypage_client::admin::Admin;
@@ -13,6 +13,8 @@ use serde_json::json;
 use crate::{context::GlobalArguments, output::Report};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// After a restart, the controller may lack a node's current heartbeat for up to this long.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum TargetState {
@@ -52,15 +54,27 @@ pub fn change_member(global: &GlobalArguments, name: &str, state: TargetState) -
     Ok(Report::new(json!({ "name": name, "state": state }), format!("{name} is {state}")))
 }
 
-/// Raises the cluster version to the highest one that all nodes support.
+/// Raises the cluster version to that of the newest node. Fails unless all are live and support it.
 pub fn raise_cluster_version(global: &GlobalArguments) -> Result<Report> {
     let admin = global.connect_admin()?;
-    let status = get_cluster_status(&admin)?;
-    let version = status
-        .find_supported_version()
-        .ok_or_else(|| error!(Unavailable, "no node has reported its version yet"))?;
-    submit_change(&admin, &Change::RaiseClusterVersion(version))?;
-    let version = version.max(status.topology.cluster_version);
+    let try_raise = || -> Result<u32> {
+        let status = get_cluster_status(&admin)?;
+        if let Some((node_id, _)) = status.nodes.iter().find(|(_, node)| !node.is_live) {
+            return Err(
+                error!(Unavailable, "node {node_id} is not live; start or remove it").into()
+            );
+        }
+        let versions = status.nodes.values().map(|node| node.max_cluster_version);
+        let version = versions.fold(status.topology.cluster_version, u32::max);
+        submit_change(&admin, &Change::RaiseClusterVersion(version)).map(|()| version)
+    };
+    let deadline = Instant::now() + HEARTBEAT_TIMEOUT;
+    let version = loop {
+        match try_raise() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
+            result => break result?,
+        }
+    };
     Ok(Report::new(
         json!({ "cluster_version": version }),
         format!("the cluster version is {version}"),
