@@ -42,7 +42,9 @@ At 100%, the devices make about 2.3 requests per change, where 2 are needed. Pag
 ## Mistakes on the device
 - A watch that compared only rows kept a useless token. After an own write and another device's undo, the rows are equal, but the token has been rebased to the own write.
   The first fix missed the case in which no thread had waited in between, so that the fingerprints also matched.
-- Each rerun woke all waiting threads, and each of those scanned all watches. 1,000 Python threads with one watch each needed 77 s for their first results.
+- Each rerun woke all waiting threads, and each of those scanned all watches. 1,000 Python threads with one watch each needed 77 s for their first results. With a set of
+  watches for each stream, and one notification per 50 ms, they need 5 to 8 s. 1,000 watches of one stream in Node.js need 0.5 s.
+- Each waiting Python thread woke ten times a second to check for signals and for `close`. That took 1.1 cores for 1,000 idle watches. Now only the main thread does.
 
 ## Not done
 - `subscribe` still streams every head. It could use `WaitForChange`, as `SyncPolicy::EveryCommit` does.

@@ -33,7 +33,12 @@ Django opens a replica for each request by default.
 
 The network runtime was a static that did not survive `fork`. Each process id now gets its own, so a server may load its application before it forks.
 
+Four gunicorn workers with Django now answer 400 of 400 writing requests on one directory, also with `--preload`.
+
 ## Found by a second reader
 - Any token took any slot. So the write of a revoked user committed under an administrator's name. The marker now names its device.
 - Each new token kept a slot of its own: 90 tokens left 90 leases. A location now retains only its latest replica.
 - 200 names of missing volumes left 200 directories. A failed first sync now deletes its empty replica.
+
+## Not done
+Node.js, Kotlin and Swift have no pool and no `max_staleness`. For Node.js, `lazypage-api` would acquire a `PooledReplica` for each call, as Python's `ReplicaSource` does.

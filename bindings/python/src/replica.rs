@@ -25,11 +25,11 @@ use crate::{
         convert_writes,
     },
     source::ReplicaSource,
-    watch::Watch,
+    watch::{Watch, WatchOwner},
 };
 
 /// How long `close` waits for the calls of other threads, which no longer use the network.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[pyclass(frozen, module = "lazypage")]
 pub struct Replica {
@@ -276,7 +276,8 @@ impl Replica {
         confirmed_only: bool,
     ) -> PyResult<Watch> {
         let (script, options) = (build_script(sql, parameters)?, ReadOptions { confirmed_only });
-        self.add_handle(sql.py(), |replica| replica.watch_script(&script, options)).map(Watch)
+        self.add_handle(sql.py(), |it| it.watch_script(&script, options).map(WatchOwner::new))
+            .map(Watch)
     }
 
     fn subscribe(&self, py: Python<'_>) -> PyResult<Subscription> {
