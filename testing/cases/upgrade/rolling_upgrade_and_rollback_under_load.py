@@ -1,7 +1,7 @@
 """Input: three machines run the earlier commit that `prepare` names, which has format version 4.
 Devices of that commit write and read all the time, under its history check. The machines are
-upgraded in turn, rolled back in turn, and upgraded again. Then the cluster version is raised. A test
-hook gives the later servers one more version, so that there is always one to raise.
+upgraded in turn, rolled back in turn, and upgraded again. Then the cluster version is raised.
+A test hook gives the later servers one more version, so that there is always one to raise.
 Expected: each machine becomes ready, the history has no violation, and no write stays unresolved.
 A replica of the earlier commit uploads a write that it had queued before the upgrade. After the
 raise, the earlier server refuses to start.
