@@ -47,6 +47,9 @@ its store was repairing, and its caches were empty. The peak did not appear in t
 A standby takes the same load without a peak, and it differs in having followed the log. So a busy shard now waits a random 4 to 14 s after the
 node's first reply. An idle shard still returns at once, and a stopping node still hands over to any voter.
 
+**Its effect is not measured.** The one attempt ran on a loaded machine, where the simulator itself lagged by 4 s. Run `benchmarks/zone_failure.py` on an idle one.
+If the peak remains, look next at the wake limiter: a new process starts it from a rate near zero, and a refused device retries the same node for up to 9 s.
+
 ## Not done
 - A hedged first flight is refused if the dead leader had already committed its lease. The call then goes to a third node, and loses 0.9 s. It could repeat the request on the same connection.
 - The browser client ignores `Route`, so it learns no successor.
