@@ -1,6 +1,10 @@
 //! The flags that every command accepts, and the connections that they describe.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::Args;
@@ -100,13 +104,15 @@ pub struct ReplicaArguments {
 }
 
 impl ReplicaArguments {
+    pub fn get_directory(&self) -> Result<&Path> {
+        Ok(self.replica.as_deref().ok_or_else(|| UsageError("--replica DIR is required".into()))?)
+    }
+
     pub fn open_replica(&self, global: &GlobalArguments) -> Result<Replica> {
         // A command waits for the pages before it exits, and its statistics should include them.
         let client = global.connect_client()?.with_early_rows(lazypage_client::EarlyRows::Never);
         let options = ReplicaOptions { cache_bytes: self.cache_bytes, ..ReplicaOptions::default() };
-        let directory = self.replica.as_ref();
-        let directory = directory.ok_or_else(|| UsageError("--replica DIR is required".into()))?;
-        let store = Arc::new(FileStore::open(directory)?);
+        let store = Arc::new(FileStore::open(self.get_directory()?)?);
         let mut settings = ConnectionSettings::default();
         settings.set_user_version(self.user_version);
         Ok(client.open_replica_in(&self.volume, store, options)?.with_settings(settings))

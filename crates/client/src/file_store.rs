@@ -75,6 +75,13 @@ impl FileStore {
         Ok(store)
     }
 
+    /// Returns whether `directory` has a replica, or the remains of its deletion.
+    pub fn contains_replica(directory: &Path) -> bool {
+        [MARKER_NAME, DELETION_MARKER_NAME, FILE_NAMES[0]]
+            .iter()
+            .any(|name| directory.join(name).exists())
+    }
+
     /// Removes the files `names` that exist, durably.
     fn remove_files(&self, names: &[&str]) -> io::Result<()> {
         for name in names {

@@ -18,7 +18,7 @@ use lazypage_executor::may_write;
 use lazypage_transport::server::{
     DeviceRequest, FrameSink, RequestContext, RequestHandler, SqlEndpoint, SqlRequest,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::Value as Json;
 use tokio::time::{Instant, sleep};
 
@@ -39,9 +39,19 @@ const JSON_RESULT_FACTOR: usize = 4;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ExecuteOptions {
+    #[serde(default, deserialize_with = "refuse_null")]
     transaction_id: Option<String>,
+    #[serde(default, deserialize_with = "refuse_null")]
     based_on: Option<ReadTokens>,
+    #[serde(default, deserialize_with = "refuse_null")]
     mode: Option<Mode>,
+}
+
+/// A null is usually a value that the caller has lost, and ignoring it would drop a guard.
+fn refuse_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 #[derive(Deserialize)]
@@ -209,6 +219,8 @@ mod tests {
             (Execute, r#""transactionId": "1""#, "unknown field `transactionId`"),
             (Execute, r#""transaction_id": "7""#, "not a UUID"),
             (Execute, r#""mode": "strict""#, "expected `script`"),
+            (Execute, r#""based_on": null"#, "must be a read token"),
+            (Execute, r#""transaction_id": null"#, "invalid type: null"),
             (Execute, r#""based_on": 7"#, "must be a read token"),
             (Execute, r#""based_on": ["r4.!"]"#, "malformed"),
         ] {

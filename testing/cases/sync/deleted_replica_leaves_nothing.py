@@ -8,7 +8,15 @@ import itertools
 import shutil
 import subprocess
 
-from support import EXECUTABLE, Cluster, capture_error, check_result, exit_with_status, get_json
+from support import (
+    EXECUTABLE,
+    Cluster,
+    capture_error,
+    check_result,
+    exit_with_status,
+    get_json,
+    run_lazypage,
+)
 
 cluster = Cluster()
 volume = cluster.create_volume("CREATE TABLE note(body TEXT)")
@@ -62,6 +70,9 @@ check_result(
     count_leases() == lease_count and not directory.exists(),
     count_leases(),
 )
+
+result = run_lazypage("replica", "delete", volume, "--replica", directory)
+check_result("a directory without a replica is refused", result.returncode == 1, result.stderr)
 
 queued_counts = set()
 for call_number in itertools.count(1):

@@ -1,8 +1,8 @@
 //! `replica`: the life of a replica's directory.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
-use lazypage_client::DeleteOptions;
+use lazypage_client::{DeleteOptions, FileStore};
 use serde_json::json;
 
 use crate::{
@@ -27,6 +27,8 @@ pub enum ReplicaCommand {
 
 pub fn run_replica_command(global: &GlobalArguments, command: ReplicaCommand) -> Result<Report> {
     let ReplicaCommand::Delete { replica: arguments, discard_writes, offline } = command;
+    let directory = arguments.get_directory()?;
+    ensure!(FileStore::contains_replica(directory), "{} has no replica", directory.display());
     let replica = arguments.open_replica(global)?;
     replica.set_offline(offline);
     replica.delete(DeleteOptions { discards_writes: discard_writes })?;
