@@ -31,6 +31,21 @@ fn assert_refused(
 }
 
 #[test]
+fn optimize_writes_statistics_only_outside_the_sandbox() {
+    const INDEXED_SCHEMA: &str = "CREATE TABLE item (value UNIQUE); INSERT INTO item VALUES (1)";
+    const COUNT_SQL: &str = "SELECT count(*) FROM sqlite_schema WHERE name = 'sqlite_stat1'";
+    for sql in ["PRAGMA optimize(0x10002)", "SELECT * FROM pragma_optimize(0x10002)"] {
+        let script = create_script(&format!("INSERT INTO item VALUES (2); {sql}"));
+        for (mut volume, expected_count) in
+            [(Volume::create(INDEXED_SCHEMA), "1"), (Volume::create_server(INDEXED_SCHEMA), "0")]
+        {
+            volume.run_script(&script, &RunOptions::default()).expect(sql);
+            assert_eq!(volume.query(COUNT_SQL), expected_count, "{sql}");
+        }
+    }
+}
+
+#[test]
 fn refuses_files_and_connection_state() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("other.db");
@@ -44,7 +59,6 @@ fn refuses_files_and_connection_state() {
         "PRAGMA trusted_schema = ON",
         "PRAGMA journal_mode = MEMORY",
         "PRAGMA hard_heap_limit = 1",
-        "SELECT * FROM pragma_optimize",
         "CREATE TEMP TABLE item (value)",
         "CREATE TABLE temp.item (value)",
         "CREATE VIRTUAL TABLE temp.other USING fts5(body)",
