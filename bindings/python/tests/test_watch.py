@@ -66,6 +66,8 @@ def test_close_ends_the_iteration_of_another_thread(volume: str, closes_replica:
 def test_a_signal_interrupts_a_wait(volume: str) -> None:
     watch = lazypage.Client().open_replica(volume, "tablet").watch(READ_STATUS, (1,))
     next(watch)
+    # A process that a shell starts in the background ignores SIGINT.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
         next(watch)
