@@ -43,6 +43,15 @@ the rest is the read token, the working set and the executor's checks. Each row 
 | Link-time optimization and mimalloc | 19.6; 6.1 | 40.8; 18.7 | 140; 116 |
 | The same, with `readToken: false` | 14.6; 6.1 | 25.6; 18.7 | 77; 116 |
 
+The target is missed for all but the medium size. These are the ranges of the ratio in six runs, three of them on the final code:
+
+| | 1 row | 8 rows | 100 rows | 5,000 rows | Aggregate |
+| --- | --- | --- | --- | --- | --- |
+| `query` | 2.8 to 3.2 | 2.2 to 2.5 | 1.2 to 1.4 | 1.9 to 3.1 | 1.8 to 2.1 |
+| With `readToken: false`, as in the ORM drivers | 2.0 to 2.3 | 1.2 to 1.6 | 0.6 to 0.8 | 2.0 to 2.7 | 1.7 to 2.2 |
+
+In WAL mode, better-sqlite3 reads one row in 3.0 to 4.5 µs.
+
 mimalloc alone lowered the allocator's share of the profile from 13% to 9%. In a library it needs another model of thread-local storage, so
 it is a feature that the workspace's build leaves off.
 
