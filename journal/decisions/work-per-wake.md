@@ -7,7 +7,8 @@ The profile was flat ([request-path-cpu](request-path-cpu.md)), so the plan was 
 ## Method
 The *one-node load* is the wake of `morning.toml` on one node with four cores, at a node's share of scale 1: 3,333 devices in 15 s,
 on 500 volumes of up to 50,000 rows and one of 400,000. Variants ran side by side on a busy 32-core machine, with temporary counters.
-The counts repeat to within 3%. CPU times differ by about 3% between equal builds. Latencies are given only for runs whose scheduling lag was under 5 ms.
+The counts repeat to within 3%. A difference of CPU time below 3% is within the noise. Most runs lacked processors, so latencies are given only
+for runs whose scheduling lag was under 5 ms.
 
 ## What a wake of four commits did
 | Scripts | Before | After | Cause |
@@ -43,9 +44,9 @@ The CPU time of three nodes before the changes, in percent of 52,000 samples:
 | A sync adds the deltas of a few changed pages that no script has read | 11.1 to 9.2 scripts; 3.5% of the CPU | 6 more deltas, and about 20 ms on the first read |
 | Deltas are byte ranges, and their frame is compressed as a whole | 13.7 to 13.1 KB down; 1.7% of the CPU, which is within the noise | |
 | Equal reads are predicted at every second miss | 9.3 to 8.1 scripts; about 3% of the CPU, by subtraction | A later miss, in some wakes |
-| **These three together** | **7.6% and 8.4% of the CPU, in two runs** | |
+| **These three together** | **7.6%, 8.4% and 5.7% of the CPU, in three runs** | |
 | A request stores each of its futures once. Its outer future had 27 KB, for a request of 600 bytes | Copies of it fell from 0.58% to 0.29% of the samples | |
-| The endpoint receives and sends every 2 ms during a batch | p50 from 878 to 846 ms, p99 from 1,364 to 1,301 ms | 2 to 3% of the CPU, and 0.6 datagrams |
+| The endpoint receives and sends every 2 ms during a batch | p50 from 878 to 846 ms, p99 from 1,364 to 1,301 ms, in one run that also had the previous change | CPU +2.6% there; +1.3% and -0.8% with a switch. 0.6 datagrams |
 
 The simulator's devices have predicted once in its setup, and wake once. So the load shows the best case of the third change.
 A device that wakes often saves half of its predictions. One that restarts at each wake saves none, since it does not store what it has predicted.
@@ -62,7 +63,7 @@ request that arrived meanwhile waited for the next tick. A write's round trip fe
 | Scripts that stay encoded from the request to the worker | The node reads each script, for its row check and its limits. The worker would decode tagged fields, which is slower than its present format |
 | Scripts named by hash | The SQL text is one allocation per statement. The cost of decoding is in parameters and expectations, which differ each time |
 | One job for all scripts of a request | After these changes a wake has about 2 scripts that could share a job, at 0.4% each |
-| Refreshing pages also in a sync that follows a write | Built. A continuous writer downloaded 41 KB instead of 29 |
+| Refreshing pages also in a sync that follows a write | Built. A continuous writer downloaded 33 to 41 KB instead of 29 |
 | Choosing the filter's stride by 32 counters, or from a sample | Built. The exact form ran 1.6 times the instructions. The samples' timings were within the machine's noise |
 | Sending a sync's pages before its lease is committed | Not built. It would save about 25 ms, but a leader that is cut off would then answer, and so end the device's hedge |
 | Fewer datagrams | Not built. All QUIC work after the handshake is 8%, and half of the 45 datagrams are copies or parity that share a system call |
@@ -73,10 +74,10 @@ request that arrived meanwhile waited for the next tick. A write's round trip fe
 - I expected refreshed pages to end most misses of `read_job`. They fell from 35% to 30% of wakes. Most are of a leaf that is new since the last wake.
 
 ## What remains
-**CPU.** The four writes are about 45% of a wake, the first sync 20%, and the handshake 8%. None of those can be left out, so removing all other
+**CPU.** By the profile, the four writes are about 45% of a wake, the first sync 20%, and the handshake 8%. None of those can be left out, so removing all other
 work would gain a quarter. The floor of 0.42 ms assumes code and data in the processor's caches, and the profile's steps take three to four times as long.
 So the rest must come from the layout of the code, such as by profile-guided optimization, or from longer batches, which cost latency.
 
-**The p99.** At scale 1 it is the 403rd slowest wake. About 120 of those are continuous writers, whose first write is issued more than 0.94 s after
+**The p99.** This follows [the last breakdown at scale 1](../results/results-wake-0.2.md). There, it is the 403rd slowest wake. About 120 of those are continuous writers, whose first write is issued more than 0.94 s after
 their wake. The others need three round trips (1.17 to 1.23 s) and then have a loss, a conflict or a long sync. The largest group is the 1,615 warm devices of
 the largest volume, whose sync downloads for 150 ms. Returning their rows first would break an offline promise ([early-rows](early-rows.md)).
