@@ -58,6 +58,13 @@ Built at the same time on one machine, `lazypage` and the simulator took 226 s w
 In `saturation.toml`, the worker has 59% of a turn, the node's side of the job 19%, and deltas and the proposal 21%. The system calls of a round trip have about 5%.
 So several scripts in one message would gain at most that, and were not built. The turn's remaining parts are each below 10%.
 
+With thin LTO, at commit `81974a65` on the idle machine, one volume committed 2,593, 2,487 and 2,451 times a second, in `script` mode for 12 s.
+That is no more than the 2,426 to 2,780 of [shared-pages](shared-pages.md), on another VM. The alternating runs of 0.3.0 failed to start, because its simulator lacks a flag that I passed.
+
+## `national.toml` on whole nodes
+The same build took **4.12 ms per commit** at scale 0.1, in one run of 60 s, with a p99 of 1.35 s and all wakes complete. The goal is 4 ms.
+That run includes the first use of most volumes. The run of 0.3.0 beside it did not end within the 240 s that I had allowed.
+
 ## Options that were not built
 | Option | Why not |
 | --- | --- |
