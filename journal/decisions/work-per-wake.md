@@ -48,6 +48,10 @@ The CPU time of three nodes before the changes, in percent of 52,000 samples:
 | A request stores each of its futures once. Its outer future had 27 KB, for a request of 600 bytes | Copies of it fell from 0.58% to 0.29% of the samples | |
 | The endpoint receives and sends every 2 ms during a batch | p50 from 878 to 846 ms, p99 from 1,364 to 1,301 ms, in one run that also had the previous change | CPU +2.6% there; +1.3% and -0.8% with a switch. 0.6 datagrams |
 
+One further run compared `a1908d29` with `000e999b`, which has all of these and other work: 1.63 and 1.56 ms per commit, or 3.9% less.
+That is below the sum of the parts, and the cause is not known. The machine's load was 77, and the two builds did not exchange their cores.
+Twice the load has no valid run.
+
 The simulator's devices have predicted once in its setup, and wake once. So the load shows the best case of the third change.
 A device that wakes often saves half of its predictions. One that restarts at each wake saves none, since it does not store what it has predicted.
 
