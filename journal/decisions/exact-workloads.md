@@ -83,3 +83,10 @@ A model reviewer who had not written them found each cause plausible, and each e
 
 Of `contention` seeds 0 to 149 at `7000ffaa`, two failed with the narrower checks. Both were older faults of the checker. In seed 68, a view showed a `script` write that
 changed nothing on a later snapshot. In seed 146, `mine` for a key that both devices had inserted updated the row, so its tag changed without a new row.
+
+`contention` seed 14 at `56563791` showed two more faults of the checker. Neither was a loss.
+
+- `is_superseded_upsert`: a resolution left out an update of a row that the other device had deleted, because a later write of the conflict stored the row anew, as listed.
+  `has_no_remaining_change` allows that, but a server's recording lists no rows. The exemption takes the table and key from the SQL of the generated upsert.
+- `is_assigned_earlier`: a resolved write deleted a value that its own device had assigned one write earlier. Another device had just stored the same value, so the checker
+  took it for theirs. The exemption needs the exact UPDATE of that cell and value, in a successful write of the same resolution.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazypage_client::{
-    ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, Script, TransactionId,
-    WriteConflict, WriteState,
+    ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, Script, Statement,
+    TransactionId, WriteConflict, WriteState,
 };
 use lazypage_core::script::{RowChange, RowChangeKind};
 use rand::{Rng, seq::IndexedRandom};
@@ -56,7 +56,36 @@ fn has_no_remaining_change(
         // A failed statement lists the changes that SQLite has undone.
         statement.expect.as_ref().is_some_and(|it| it.tables.is_empty() || it.error_code.is_some())
             || (changes.clone().next().is_some() && changes.clone().all(is_superseded))
+            || (script.write_set.row_changes.is_empty()
+                && is_superseded_upsert(statement, later_scripts, conflict))
     })
+}
+
+/// Returns the table and the key of a generated upsert that assigns a value. Its key is its second value.
+fn parse_upsert(sql: &str) -> Option<(&str, i64)> {
+    let (table, values) = sql.strip_prefix("INSERT INTO ")?.split_once(" VALUES (")?;
+    let key = values.split(", ").nth(1)?.parse().ok()?;
+    sql.ends_with(" ON CONFLICT DO UPDATE SET amount = excluded.amount").then_some((table, key))
+}
+
+/// A server's recording lists no rows, so this takes them from the SQL. Returns whether `statement`
+/// has updated only a row that the other device has deleted, and that a later upsert writes anew.
+fn is_superseded_upsert(
+    statement: &Statement,
+    later_scripts: &[Option<&Script>],
+    conflict: &WriteConflict,
+) -> bool {
+    let Some((table, key)) = parse_upsert(&statement.sql) else { return false };
+    let is_deleted_row = |row: &RowConflict| {
+        (row.cause, row.table.as_str()) == (RowCause::Assigned, table)
+            && matches!(&row.key[..], [(_, value)] if *value == key.into())
+            && row.is_deleted_by_them
+            && !row.is_deleted_by_me
+    };
+    let mut later_statements = later_scripts.iter().flatten().flat_map(|it| &it.statements);
+    statement.expect.as_ref().is_some_and(|it| it.tables.iter().all(|it| it.table == table))
+        && conflict.rows.iter().any(is_deleted_row)
+        && later_statements.any(|later| parse_upsert(&later.sql) == Some((table, key)))
 }
 
 impl<M: Machine> Application<M> {

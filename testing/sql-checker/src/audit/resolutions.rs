@@ -1,6 +1,6 @@
 //! A conflict shows the current values, and its resolution overwrites no others (P8).
 
-use lazypage_client::{Lsn, Resolution, RowCause, RowConflict, Value};
+use lazypage_client::{Lsn, Outcome, Resolution, RowCause, RowConflict, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Audit, mask_changes};
@@ -20,6 +20,11 @@ pub(super) fn find_row_key(content: &Content, row: &RowConflict) -> Option<RowKe
         }
         _ => None,
     }
+}
+
+fn have_common_resolution(first: &Write, second: &Write) -> bool {
+    let mut tokens = first.fate.resolutions.iter().map(|it| &it.token);
+    tokens.any(|token| second.fate.resolutions.iter().any(|it| it.token == *token))
 }
 
 fn find_value<'a>(content: &'a Content, key: &RowKey, column: &str) -> Option<&'a Value> {
@@ -89,6 +94,31 @@ impl Audit<'_> {
         None
     }
 
+    /// Returns whether an earlier write of one of the resolutions of `write` has assigned `value` to the
+    /// cell, and has succeeded. It changes nothing there if another device has just stored that value.
+    fn is_assigned_earlier(
+        &self,
+        lsn: Lsn,
+        write: &Write,
+        (table, row_id): &RowKey,
+        column_index: usize,
+        value: &Value,
+    ) -> bool {
+        let column = self.contents[&lsn].columns.get(table).and_then(|it| it.get(column_index));
+        let (Some(column), RowId::Rowid(rowid)) = (column, row_id) else { return false };
+        let sql = format!("UPDATE {table} SET {column} = {value} WHERE id = {rowid}");
+        self.log.writes.iter().any(|earlier| {
+            let has_succeeded = match &earlier.fate.outcome {
+                Some(Outcome::Committed { snapshot, .. }) => snapshot.lsn < lsn,
+                Some(Outcome::Unchanged { lsn: unchanged_lsn, .. }) => *unchanged_lsn < lsn,
+                _ => false,
+            };
+            has_succeeded
+                && have_common_resolution(earlier, write)
+                && earlier.statements.iter().any(|statement| statement.0 == sql)
+        })
+    }
+
     /// Another device's value may be replaced only if the local run saw it or a conflict showed
     /// it.
     fn check_overwritten_values(
@@ -106,12 +136,13 @@ impl Audit<'_> {
                 let (value, writer) =
                     (old.get(index), &self.log.writes[self.commits[&changed_lsn]]);
                 // A copy resolves the writes of the device that it was made from.
-                let mut tokens = writer.fate.resolutions.iter().map(|it| &it.token);
                 let is_own = writer.device_index == write.device_index
-                    || tokens
-                        .any(|token| write.fate.resolutions.iter().any(|it| it.token == *token));
+                    || have_common_resolution(writer, write);
                 let local_old = local_change.and_then(|(old, _)| old.as_ref());
-                if is_own || local_old.is_some_and(|it| it.get(index) == value) {
+                if is_own
+                    || local_old.is_some_and(|it| it.get(index) == value)
+                    || value.is_some_and(|it| self.is_assigned_earlier(lsn, write, key, index, it))
+                {
                     continue;
                 }
                 let shows_value = |row: &RowConflict| match find_row_key(&self.contents[&lsn], row)
