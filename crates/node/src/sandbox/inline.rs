@@ -1,7 +1,10 @@
 //! Runs a script in an inline worker, while the calling thread waits and serves the pages that
 //! shared memory lacks.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use lazypage_core::{CompressedPage, Error, PageIndex, PageSet, error, script::Script};
 use lazypage_executor::{ContentVersion, RunOptions, Sandbox};
@@ -23,6 +26,8 @@ use super::{
 pub const MAX_CPU_TIME: Duration = Duration::from_millis(10);
 /// After this CPU time the kernel ends the worker, wherever it is.
 const FATAL_CPU_TIME: Duration = Duration::from_millis(50);
+/// Covers the time between two runs of a serial path.
+const RESERVATION_TIME: Duration = Duration::from_millis(5);
 const MAX_MEMORY_BYTES: usize = 4 << 20;
 /// The limit on the changed pages, and on temporary data. Neither then reaches a file.
 const MAX_WRITTEN_BYTES: u64 = 2 << 20;
@@ -79,6 +84,8 @@ pub struct InlineRunner {
     pub cpu_time: Duration,
     /// Whether the last run has parsed a part of the schema, which the worker keeps.
     pub has_loaded_tables: bool,
+    /// Whether another run follows the next one at once, so that other jobs should leave its worker idle.
+    pub reserves_worker: bool,
 }
 
 fn tighten_limits(limits: Sandbox) -> Sandbox {
@@ -103,6 +110,7 @@ impl InlineRunner {
             repeated_pages: Vec::new(),
             cpu_time: Duration::ZERO,
             has_loaded_tables: false,
+            reserves_worker: false,
         }
     }
 
@@ -249,6 +257,7 @@ impl InlineRunner {
             read_ahead.record_batch(index, batch.len());
             message = encode_message(&NodeMessage::Pages(batch))?;
         };
+        worker.reservation_end = self.reserves_worker.then(|| Instant::now() + RESERVATION_TIME);
         lease.release_worker(worker);
         pages.view.confirm_shared_reads(&shared_indexes)?;
         metrics::counter!("lazypage_shared_page_reads_total")

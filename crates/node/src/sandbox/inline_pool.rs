@@ -38,6 +38,8 @@ trait Candidate {
     fn has_connection(&self, id: &ConnectionId) -> bool;
     /// Returns whether a further volume would displace another one.
     fn is_full(&self) -> bool;
+    /// Returns whether it is only for a job that continues one of its connections.
+    fn is_reserved(&self) -> bool;
 }
 
 impl Candidate for InlineWorker {
@@ -47,6 +49,10 @@ impl Candidate for InlineWorker {
 
     fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    fn is_reserved(&self) -> bool {
+        self.reservation_end.is_some_and(|time| Instant::now() < time)
     }
 }
 
@@ -85,8 +91,11 @@ impl<W: Candidate> Slots<W> {
             return Some(index);
         }
         match self.homes.get(&volume_id).map(|index| (*index, &slots[*index])) {
-            Some((index, Slot::Idle(..))) => Some(index),
-            Some((_, Slot::Leased)) => list_idle().next().map(|idle| idle.0).or_else(find_empty),
+            Some((index, Slot::Idle(worker, _))) if !worker.is_reserved() => Some(index),
+            Some((_, Slot::Idle(..) | Slot::Leased)) => {
+                let unreserved = list_idle().find(|idle| !idle.1.is_reserved());
+                unreserved.map(|idle| idle.0).or_else(find_empty).or_else(find_oldest)
+            }
             Some((_, Slot::Empty)) | None => {
                 let index = find_unfilled().or_else(find_empty).or_else(find_oldest)?;
                 self.homes.insert(volume_id, index);
@@ -198,6 +207,7 @@ mod tests {
     struct TestWorker {
         connection_id: u64,
         is_full: bool,
+        is_reserved: bool,
     }
 
     impl Candidate for TestWorker {
@@ -208,10 +218,29 @@ mod tests {
         fn is_full(&self) -> bool {
             self.is_full
         }
+
+        fn is_reserved(&self) -> bool {
+            self.is_reserved
+        }
     }
 
     fn create_idle_slot(connection_id: u64, is_full: bool) -> Slot<TestWorker> {
-        Slot::Idle(TestWorker { connection_id, is_full }, Instant::now())
+        Slot::Idle(TestWorker { connection_id, is_full, is_reserved: false }, Instant::now())
+    }
+
+    #[test]
+    fn reserved_worker_gets_another_job_only_if_no_other_is_available() {
+        let (mut slots, volume_id) = (Slots::new(2), VolumeId([1; 16]));
+        assert_eq!(slots.choose_slot(volume_id, None), Some(0));
+        let worker = TestWorker { connection_id: 7, is_full: false, is_reserved: true };
+        slots.slots[0] = Slot::Idle(worker, Instant::now());
+        assert_eq!(slots.choose_slot(volume_id, Some(&Arc::new(7))), Some(0));
+        for (slot, expected) in
+            [(Slot::Empty, 1), (create_idle_slot(8, false), 1), (Slot::Leased, 0)]
+        {
+            slots.slots[1] = slot;
+            assert_eq!(slots.choose_slot(volume_id, None), Some(expected));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use lazypage_core::Result;
@@ -40,13 +40,15 @@ pub struct InlineWorker {
     kept_connections: VecDeque<Weak<u64>>,
     /// Whether its retained heap was near the limit after its last job.
     pub is_full: bool,
+    /// Until then, it waits for the next write of a sequencer, whose page cache it has.
+    pub reservation_end: Option<Instant>,
 }
 
 impl InlineWorker {
     fn new(process: Child, pipes: NodePipes) -> Self {
         let pipes = BufReader::with_capacity(READ_BUFFER_BYTES, pipes);
         let (processor, kept_connections, is_full) = Default::default();
-        Self { process, pipes, processor, kept_connections, is_full }
+        Self { process, pipes, processor, kept_connections, is_full, reservation_end: None }
     }
 
     pub fn start(shared_memory: Option<BorrowedFd<'_>>) -> Result<Self> {

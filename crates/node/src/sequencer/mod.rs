@@ -1,7 +1,7 @@
 //! Drives the [`lazypage_sequencer`] of a volume, which exists on the leader while it is written.
 //!
-//! A sequencer has no thread. The request that queues a write runs the next one, and a task runs
-//! those that remain. Short work runs in the [`Turn`] at once. For anything that waits, the turn is
+//! A sequencer has a thread only during a backlog. The request that queues a write runs the next one,
+//! and a task runs those that remain. Short work runs in the [`Turn`] at once. For anything that waits, the turn is
 //! handed to the request. After any rejected entry the sequencer is replaced, with its pending pages.
 
 mod recording_locks;
@@ -35,7 +35,7 @@ pub use self::{
     row_check::{RowCheck, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
-use crate::sandbox::InlineRunner;
+use crate::{blocking::ThreadPermit, sandbox::InlineRunner};
 
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -299,11 +299,15 @@ impl Sequencer {
         }
     }
 
-    /// Runs all writes that are ready, in a task.
+    /// Runs all writes that are ready, in a task. A backlog moves to a thread, where the serial path
+    /// does not wait behind the volume's other requests.
     fn start_task(self: &Arc<Self>) {
         let sequencer = self.clone();
         tokio::spawn(async move {
             while sequencer.run_writes(TIME_SLICE) {
+                if let Some(permit) = ThreadPermit::try_acquire() {
+                    return permit.run_thread(move || while sequencer.run_writes(Duration::MAX) {});
+                }
                 tokio::task::yield_now().await;
             }
         });

@@ -167,7 +167,9 @@ impl Turn {
         }
         self.load_head()?;
         let options = self.get_sequencer().complete_options(run);
+        let has_next_script = self.get_sequencer().machine.lock().has_queued_writes();
         let mut runner = self.get_sequencer().runner.lock();
+        runner.reserves_worker = has_next_script;
         let result = match runner.run_script(&run.script, &options) {
             Ok(result) => result,
             Err(interruption) => return Ok(TurnResult::Interrupted(interruption, runner.cpu_time)),
