@@ -50,7 +50,7 @@ class ScriptTest(unittest.TestCase):
             self.volume.run_sql(append("e"), f"third-{mode}")
             self.assert_refused("Conflict", "run_transaction", append("x"), mode, token)
         self.assertEqual(self.volume.run_sql(query)["rows"], [["abcdebcde"]])
-        self.assertEqual(call_function(self.connection, "outbox")["transactions"], [])
+        self.assertEqual(call_function(self.connection, "outbox"), [])
 
     def test_other_pragmas_of_the_connection_apply(self) -> None:
         self.connection.executescript(

@@ -145,8 +145,7 @@ impl Admission {
             Operation::Fetch { .. } | Operation::Query(_) | Operation::Execute(_) => false,
             _ => return None,
         };
-        let (key, kind) = (compute_volume_key(volume), classify_operation(operation));
-        Some(self.scheduler.register_request(key, kind, is_urgent))
+        Some(self.scheduler.register_request(compute_volume_key(volume), is_urgent))
     }
 
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may

@@ -2,8 +2,8 @@
 //!
 //! A request needs one of its volume's permits from its wake-up to the end of the following poll. It
 //! holds none while it waits for anything else, so no code has to release one. The runtime's queue
-//! therefore has only a few requests of each volume. The others wait here, the oldest first, and
-//! reads and writes in turn. See `journal/decisions/volume-admission.md`.
+//! therefore has only a few requests of each volume. The others wait here, the oldest first.
+//! See `journal/decisions/volume-admission.md`.
 //!
 //! A task of an endpoint's batch needs no permit, which it would hold until the next tick. It leaves
 //! the batch if its volume has a queue.
@@ -21,9 +21,9 @@ use futures::task::AtomicWaker;
 use lazypage_transport::batch::{is_in_batch, leave_batch, run_time_slice};
 use parking_lot::Mutex;
 
-use super::queue::{RequestKind, VolumeKey};
+use super::queue::VolumeKey;
 
-/// The order of the waiting requests of one kind: whether it is not urgent, and its arrival number.
+/// The order of the waiting requests: whether it is not urgent, and its arrival number.
 type Rank = (bool, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,20 +42,15 @@ enum Status {
 
 struct VolumeState {
     free_permit_count: usize,
-    /// By kind.
-    queues: [BTreeMap<Rank, Arc<Request>>; 2],
-    /// The index in `queues` of the kind that has got a permit last.
-    previous_index: usize,
+    queue: BTreeMap<Rank, Arc<Request>>,
 }
 
 impl VolumeState {
     /// Returns the next queued request with a permit, if one is free. The caller must wake its task.
     fn grant_permit(&mut self) -> Option<Arc<Request>> {
         let remaining_count = self.free_permit_count.checked_sub(1)?;
-        let (_, request) = [1 - self.previous_index, self.previous_index]
-            .into_iter()
-            .find_map(|index| self.queues[index].pop_first())?;
-        (self.free_permit_count, self.previous_index) = (remaining_count, request.kind as usize);
+        let (_, request) = self.queue.pop_first()?;
+        self.free_permit_count = remaining_count;
         *request.status.lock() = Status::Runnable;
         Some(request)
     }
@@ -63,7 +58,6 @@ impl VolumeState {
 
 struct Request {
     volume: Arc<Mutex<VolumeState>>,
-    kind: RequestKind,
     rank: Rank,
     /// It changes only under the lock of `volume`.
     status: Mutex<Status>,
@@ -80,11 +74,10 @@ impl Request {
         let new_status = transition(old_status);
         *self.status.lock() = new_status;
         volume.free_permit_count += usize::from(has_permit(old_status) && !has_permit(new_status));
-        let queue = &mut volume.queues[self.kind as usize];
         if new_status == Status::Queued {
-            queue.insert(self.rank, self.clone());
+            volume.queue.insert(self.rank, self.clone());
         } else if old_status == Status::Queued {
-            queue.remove(&self.rank);
+            volume.queue.remove(&self.rank);
         }
         let granted = volume.grant_permit();
         drop(volume);
@@ -125,18 +118,10 @@ impl Scheduler {
         Self { permit_count, volumes: Mutex::default() }
     }
 
-    /// Registers a request of `volume`. If `is_urgent`, it precedes the others of its `kind`.
-    pub fn register_request(
-        &self,
-        volume: VolumeKey,
-        kind: RequestKind,
-        is_urgent: bool,
-    ) -> ScheduledRequest<'_> {
-        let create_state = || VolumeState {
-            free_permit_count: self.permit_count,
-            queues: Default::default(),
-            previous_index: 0,
-        };
+    /// Registers a request of `volume`. If `is_urgent`, it precedes the others.
+    pub fn register_request(&self, volume: VolumeKey, is_urgent: bool) -> ScheduledRequest<'_> {
+        let create_state =
+            || VolumeState { free_permit_count: self.permit_count, queue: BTreeMap::new() };
         let volumes = &mut *self.volumes.lock();
         volumes.arrival_count += 1;
         let (state, request_count) =
@@ -144,7 +129,6 @@ impl Scheduler {
         *request_count += 1;
         let request = Arc::new(Request {
             volume: state.clone(),
-            kind,
             rank: (!is_urgent, volumes.arrival_count),
             status: Status::Idle.into(),
             task_waker: AtomicWaker::new(),
@@ -169,7 +153,7 @@ impl ScheduledRequest<'_> {
     /// Polls `work` only with a permit. The caller must poll the result whenever its task is woken.
     pub fn run_work<F: Future + Unpin>(&self, mut work: F) -> impl Future<Output = F::Output> {
         let (request, mut waker, mut has_yielded) = (&self.request, None, false);
-        let has_queue = || !request.volume.lock().queues.iter().all(BTreeMap::is_empty);
+        let has_queue = || !request.volume.lock().queue.is_empty();
         std::future::poll_fn(move |context| {
             if is_in_batch() {
                 if !has_queue() {
@@ -243,12 +227,12 @@ mod tests {
         .await;
     }
 
-    /// Runs requests of three polls each, given by volume, kind and urgency. Returns the index of
+    /// Runs requests of three polls each, given by volume and urgency. Returns the index of
     /// the request of each poll.
-    async fn list_polls(requests: Vec<(VolumeKey, RequestKind, bool)>) -> Vec<usize> {
+    async fn list_polls(requests: Vec<(VolumeKey, bool)>) -> Vec<usize> {
         let (scheduler, log) = (Arc::new(Scheduler::new(1)), PollLog::default());
         let mut tasks = JoinSet::new();
-        for (index, (volume, kind, is_urgent)) in requests.into_iter().enumerate() {
+        for (index, (volume, is_urgent)) in requests.into_iter().enumerate() {
             let (scheduler, log) = (scheduler.clone(), log.clone());
             tasks.spawn(async move {
                 let work = async {
@@ -257,7 +241,7 @@ mod tests {
                         yield_once().await;
                     }
                 };
-                scheduler.register_request(volume, kind, is_urgent).run_work(work.boxed()).await;
+                scheduler.register_request(volume, is_urgent).run_work(work.boxed()).await;
             });
         }
         tasks.join_all().await;
@@ -267,8 +251,8 @@ mod tests {
 
     #[tokio::test]
     async fn backlog_runs_in_order_and_after_the_request_of_another_volume() {
-        let mut requests = vec![(1, RequestKind::Write, false); 40];
-        requests.push((2, RequestKind::Write, false));
+        let mut requests = vec![(1, false); 40];
+        requests.push((2, false));
         let mut polls = list_polls(requests).await;
         assert_eq!(polls[..6], [0, 40, 40, 40, 0, 0]);
         polls.retain(|index| *index != 40);
@@ -276,11 +260,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn reads_and_urgent_requests_do_not_wait_for_a_backlog_of_writes() {
-        let mut requests = vec![(1, RequestKind::Write, false); 40];
-        requests.extend([(1, RequestKind::Read, false), (1, RequestKind::Write, true)]);
+    async fn urgent_request_does_not_wait_for_a_backlog() {
+        let mut requests = vec![(1, false); 40];
+        requests.push((1, true));
         let polls = list_polls(requests).await;
-        assert_eq!(polls[..8], [0, 0, 40, 41, 40, 41, 40, 41]);
+        assert_eq!(polls[..6], [0, 0, 40, 40, 40, 0]);
     }
 
     /// Each request waits for an event of the next one, which is younger. Some are cancelled.
@@ -304,7 +288,7 @@ mod tests {
                 };
                 let is_cancelled = random.random_bool(0.3);
                 let task = tasks.spawn(async move {
-                    let request = scheduler.register_request(1, RequestKind::Write, false);
+                    let request = scheduler.register_request(1, false);
                     request.run_work(work.boxed()).await;
                     usize::from(!is_cancelled)
                 });
