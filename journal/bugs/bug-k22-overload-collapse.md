@@ -1,6 +1,6 @@
 # K22: overload collapses
 
-Status: partly fixed. The model recovers, but one overloaded volume still loses goodput and delays others: [volume-admission.md](../decisions/volume-admission.md)
+Status: partly fixed. A volume recovers from a pause, but in overload it loses a fifth of its goodput: [volume-admission.md](../decisions/volume-admission.md)
 
 Found by the developers' load runs ([overload.md](../decisions/overload.md)): at twice the morning's load there are fewer commits
 than at normal load.
@@ -42,4 +42,4 @@ complete ones between them can still exclude it. The tests are `rare_waste_of_a_
 
 The load tool's warm-up now repeats a sync that gets `Overloaded`.
 
-**Test of the rest.** `benchmarks/overload.py` shows it on real processes. It has no deterministic test.
+**Test of the rest.** `benchmarks/overload.py` shows it on real processes. `deferred_writes_commit_once_although_their_leader_is_killed` checks the history of deferred writes.

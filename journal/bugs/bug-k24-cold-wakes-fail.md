@@ -19,3 +19,12 @@ The kernel's page cache stayed warm. The stall of 12 s was not seen.
 **Release 0.4.0.** A script's missing pages are [fetched in parallel](../decisions/speculative-runs.md), and a restart keeps the
 [disk cache](../decisions/persistent-cache.md). One run of `morning.toml` at scale 0.1, with `--cold-caches --object-storage-delay-ms 30`, completed all
 4,001 wakes. The p99 to the first acknowledgement was 1.78 s. Release 0.3.0 also completed that scale, so this run does not show a fix.
+
+Two further runs with those options, in `checked` mode, on one busy machine whose page cache stayed warm:
+
+| Workload | Wakes complete | p99 to the first acknowledgement; to completion, s |
+| --- | --- | --- |
+| `morning.toml` at scale 0.1 | 4,001 of 4,001 | 1.51; 2.57 |
+| `national.toml` at scale 0.03, for 120 s | 100% | 1.54; 3.28 |
+
+Neither shows a fault to fix. The morning at scale 1, and `national.toml` at 0.1, have not run with empty caches.

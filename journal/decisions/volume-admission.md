@@ -43,7 +43,7 @@ A volume admits one second of its measured rate, and at least 256 requests. A cl
 The first version spaced due times by exactly the volume's rate. In the model, an early overestimate then never drained: 4 s of requests stayed
 in the node. Due times now use 85% of the rate, and new requests fill the rest.
 
-## Result for one volume: the targets are missed
+## The first result for one volume
 
 `benchmarks/overload.py`, release builds with an early version of the device's window, on a quiet machine. One node and its store share one core.
 Each figure is one run of 20 s. The simulator had three cores.
@@ -97,3 +97,64 @@ The delay then reached 250 ms once a second, below full load.
 On real processes, one node on one core completed 148 of 150 wakes/s, 151 of 225, and 144 of 300. Runs at three times that capacity did not end within 170 s,
 which includes warming their devices. After the burst at 300 wakes/s, the base load was 70 wakes/s. The p99 of each second was 3.4 s in the first,
 and 1.2 to 2.0 s afterwards. Without any overload it varies between 1.1 and 1.9 s, so one second has too few wakes for that measure.
+
+## Permits for polls, and costs in writes
+
+With the final window, one core held 389 commits/s at 1,186 offered by 900 writers. But the neighbours' p99 on the bad link rose from 356 to 2,758 ms,
+and some of their writes never finished. The node refused up to 610 blocked writes per second, since backlogs arrived as large batches.
+
+- **A permit lasts from a request's wake-up to the end of its next poll** (`scheduler.rs`). So no code releases one around a wait, which had ruled permits out.
+- **A request costs its number of writes.** After a deferral, the retry has no more writes, and fewer if the delay exceeded 2.5 s. Both ends use one formula,
+  so the protocol is unchanged. A window in the error was rejected, since errors are stored. One in a frame would have made a refused hedge cancel the admitted attempt.
+
+900 writers offer 1,200 writes/s to one core, beside 20 quiet volumes. Each row is one run on a busy machine, and includes the costs in writes.
+
+| Variant | Commits/s | Neighbours' p99, ms: bad link; loopback |
+| --- | --- | --- |
+| Permits also for the tasks of an endpoint's batch | 375 | 517; 188 |
+| Those tasks need none, and leave the batch if their volume has a queue | 421 | 684; 339 |
+| **Also a yield before each poll, while the volume has a queue** | 395 | 386; 56 |
+
+In the first row a batched task held its permit until the next tick, and the core was idle for a fifth of the time. In the second, the permit passed from task
+to task in one worker's local queue, and Tokio rarely took a task from its global one. What remains is about two ticks of 24 ms, since the busy volume's connections lengthen the tick.
+
+## The serial path under many reads
+
+The `largest` groups of `national.toml` at scale 1 committed 170 of 600 writes/s, and left 70,416 unresolved. The host withheld a quarter of that run's CPU time.
+A shorter version has the same rates: 1.6 million rows, 1,600 devices and 30 s. Each row is one run, in this order, with all nodes on five cores of a shared machine.
+
+| Variant | Commits/s | Mean time of an exchange, ms | Commit latency p50; p99, s |
+| --- | --- | --- | --- |
+| Permits go to reads and writes in turn | 523 | 818 | 1.48; unfinished |
+| No permits | 575 | 129 | 0.66; 7.6 |
+| **Permits go to the oldest request** | 577 | 56 | 0.58; 7.9 |
+| Reads and writes in turn, and **a thread and a reserved worker for a sequencer's backlog** | 577 | 12 | 0.39; 3.6 |
+
+Both changes are kept. They were not measured together, and the run at scale 1 was not repeated. The thread and the worker were not measured separately.
+
+- **Turns for reads were a wrong guess.** A read of a device with a backlog carries its prelude, so serving reads first lengthens those. SQL runs per write rose from 7 to 12 in starved runs.
+- **The thread first seemed to gain nothing** (181 commits/s with and without it). The node's threads then waited for a core seven times as long as they ran.
+  Check `/proc/PID/schedstat` before trusting a run on a shared machine.
+
+## Results
+
+These precede the two changes of the previous section. Unless a row says otherwise, one node and its store share one core of a busy machine.
+
+| Target | Measured | Verdict |
+| --- | --- | --- |
+| `collapse.py` prints 0.95 | 1.01, 1.00 and 0.96, at 49% to 68% of the CPU. With the history check, no violation, but 0.82 at 84% of the CPU. The host's speed varied by a factor of two | Met in three runs, and missed in the fourth |
+| 900 writers keep 90% | 423 commits/s at 1,575 offered, against 525 at 540. A run with the history check had no violation | Missed: 81%, in one run |
+| 3,000 writers keep 90% | 199, 260 and 395 commits/s at 765 offered, while the host's speed varied | No valid ratio |
+| No device starves | With 900 writers, the longest wait for a commit was 18 to 22 s, in runs of 32 s | Shown only for such short runs |
+| Other volumes' p99 rises by 25% | Bad link: 10% and 12%. LTE: 33% and 41%. Loopback: from 10 to 58 and 61 ms | Met on the bad link only |
+| Wakes keep 90%, and recover in 10 s | 218 wakes/s at 515 offered, which was the highest rate seen. The p99 was within 25% of its median after 8 s, except for one second at 14 s | One run, at only 2.4 times that rate |
+| `queued.toml` keeps its p99 | At scale 0.05, the build before this work had 805 ms | Not measured |
+
+The remaining loss is SQL: 4.3 runs per commit in overload, against 2.7 at capacity. By estimate, preludes add 0.8, the recordings of blocked writes 0.4, and further conflicts the rest.
+
+## Left open
+
+- **Keep a recording's changed pages**, keyed by its snapshot and the hash of its scripts. The next prelude of that device, also of a read, would then run no SQL.
+- **Leave a deferred volume's connections out of the tick's count.** That would cost it CPU time.
+- **The window is not stored.** A restart costs one large request, whose deferral or conflict closes the window again.
+- **`submit_script` can wait for a fetch**, once the replica has more than 64 writes or 128 KiB of them to replay. `queue_script` never uses the network.
