@@ -24,7 +24,7 @@ A flush waits for its 60 s, and a sweep for 10 minutes or 64 MiB of garbage. A p
 
 ## Result
 
-`benchmarks/cold-reads/measure_s3_cost.py` with 800 shards, 2,000 volumes and 200 wakes/s. This is one run of 121 s, with six machines on one busy host.
+`benchmarks/cold-reads/measure_s3_cost.py` with 800 shards, 2,000 volumes and 200 wakes/s. This is a run of 121 s, with six machines on one busy host. A second gave the same price.
 
 | Requests/s | |
 | --- | --- |
