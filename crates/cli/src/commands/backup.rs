@@ -23,7 +23,7 @@ use lazypage_core::{
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, runtime::Runtime};
 
-use super::server::listen_for_shutdown;
+use super::server::{configure_allocator, listen_for_shutdown};
 use crate::{
     context::GlobalArguments,
     output::{Report, format_time},
@@ -108,6 +108,8 @@ impl ClusterSource for Cluster {
 }
 
 pub fn run_backup_command(global: &GlobalArguments, command: BackupCommand) -> Result<Report> {
+    // With huge pages, each of the copying threads would keep several megabytes.
+    configure_allocator();
     let runtime = Runtime::new()?;
     let result = match command {
         BackupCommand::Run(arguments) => copy_cluster(&runtime, global, &arguments),

@@ -135,7 +135,7 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
 }
 
 /// Keeps resident memory near the size of the heap, with few page faults (journal/decisions/node-memory.md).
-fn configure_allocator() {
+pub fn configure_allocator() {
     /// `mi_option_purge_delay` of mimalloc.h, which the bindings do not name.
     const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
     /// Memory that a flush frees is used again before it is returned to the kernel.
