@@ -30,6 +30,18 @@ A capture retains nothing. If an object is gone, the leader says whether it was 
 only what was written since the last. Retaining the objects would end the retries, but a stalled backup would then delay a purge, and a new
 leader would forget the hold.
 
+## Killed and concurrent writers
+
+The drill on SeaweedFS once found a published state "missing or damaged" after it had killed two racing writers.
+
+- **The first guess** was that a conditional put is not atomic there, so that both had added one point. In 60 races of a probe, exactly one put won each.
+  But the review found a real window: a paused writer could add a point whose blobs an expiry had just deleted. A point is now a claim and a marker
+  (`point_log.rs`), which closes it, and does not rely on the atomicity of a conditional put.
+- **The cause,** as far as a probe shows it: SeaweedFS 4.18 stores an empty object if the connection ends between the headers and the body of a put (6 of 6
+  times). Both writers gave equal states one name, so a killed put could replace the other's published blob. Each blob now has a name of its own, and an object is
+  put conditionally. Only one of the wrong length is replaced, so two writers that repair one such object can still collide.
+- A restored cluster had the same fault: it took an empty object for a finished copy, and would have released the backup. It now compares lengths.
+
 ## Expiry
 
 | Option | Verdict |
@@ -83,8 +95,10 @@ copies/s, 20,000 imports left the backup 283 s behind, and its newest point had 
 shard. The same imports, 2.4 GB in 79 s, then showed at most 38 s in samples 10 s apart. That is about three times the byte rate of 5,000 commits/s.
 The restored cluster had the same fault, with 2 copies for each shard: 788 MB took 37 s. With 16, 2,420 MB take 23 to 29 s.
 
-**Not measured.** The lag at 5,000 commits/s, 250,000 leases, a schema of 100 tables, terabytes, a wide-area link and Amazon S3. The process's peak of
-2.4 GB is ten times the bytes that it has in flight, and was not explained.
+**Not measured.** The lag at 5,000 commits/s, 250,000 leases, a schema of 100 tables, terabytes, a wide-area link and Amazon S3.
+
+**Memory.** The process peaked at 2.4 GB, ten times the bytes in flight. Each of its 192 copying threads kept huge pages. With those disabled from outside,
+a backup of 3,000 volumes took 168 and 179 MB in place of 864 and 898. The command now disables them, as the servers do.
 
 **A review as an operator** found that a drill's cluster could continue the backup in production's target, which then refused production. A hold now records the
 newest point at the restore. The restored cluster may continue only from that one.

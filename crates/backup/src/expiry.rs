@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Hold, Repository, RestorePoint,
-    repository::{get_object_path, get_point_path, parse_blob_sequence},
+    repository::{get_object_path, parse_blob_sequence},
 };
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
@@ -52,17 +52,22 @@ impl Expiry {
         retention: Duration,
         now_ms: u64,
     ) -> Result<()> {
-        let mut unread = BTreeSet::from_iter(repository.list_sequences().await?);
-        self.points.retain(|point| unread.remove(&point.sequence));
+        let listing = repository.list_points().await?;
+        if listing.get_claimed_sequence() > listing.get_newest_sequence() {
+            return Ok(());
+        }
+        let mut unread = BTreeSet::from_iter(listing.iter_points().cloned());
+        self.points.retain(|point| unread.remove(&point.get_path()));
         self.points.extend(repository.read_points(Vec::from_iter(unread)).await?);
         self.points.sort_by_key(|point| point.sequence);
+        if self.points.last().is_none_or(|point| point.sequence != listing.get_newest_sequence()) {
+            // Another expiry has deleted the listing's newest point.
+            return Ok(());
+        }
         let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
         let expired = select_expired(&self.points, now_ms, retention_ms);
-        // In this order, an interruption leaves no point whose discontinuous predecessor is gone.
-        for &sequence in &expired {
-            repository.delete_paths(vec![get_point_path(sequence)]).await?;
-        }
         self.points.retain(|point| !expired.contains(&point.sequence));
+        repository.delete_other_points(&listing, &self.points).await?;
         let [oldest, later @ ..] = &self.points[..] else { return Ok(()) };
         let holds = repository.list_holds().await?;
         let root_points = later.iter().filter(|point| point.is_discontinuous).chain([oldest]);
@@ -120,6 +125,7 @@ mod tests {
             shards: vec![ShardEntry { last_purged_id, ..ShardEntry::default() }],
             revocations: String::new(),
             is_discontinuous: false,
+            id: 0,
         }
     }
 

@@ -6,7 +6,7 @@
 use lazypage_core::{Digest, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Repository, RestorePoint, repository::get_point_path};
+use crate::{Repository, RestorePoint};
 
 /// A restored cluster's copy of its restore point.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,13 +61,15 @@ impl Repository {
                 error!(SnapshotNotFound, "the backup has no restore point up to that time")
             })?;
             lazypage_shard::check_shard_count(point.cluster.shard_count, shard_count)?;
-            let newest_sequence = self.list_sequences().await?.pop().unwrap_or(0);
+            let newest_sequence = self.list_points().await?.get_newest_sequence();
             let hold = Hold { cluster_id, point, newest_sequence };
             if self.create_record(&get_hold_path(cluster_id), &hold).await? {
-                let path = get_point_path(hold.point.sequence);
-                if self.read_record::<RestorePoint>(&path).await?.is_some() {
+                if self.list_points().await?.contains_point(&hold.point) {
                     return Ok(hold.point);
                 }
+                self.release_hold(cluster_id).await?;
+            } else if self.read_hold(cluster_id).await?.is_none() {
+                // An interrupted put has left an empty object.
                 self.release_hold(cluster_id).await?;
             }
         }

@@ -10,8 +10,8 @@
 //! Invariants:
 //! - A point is created after everything that it refers to, and deleted before. So a writer may be
 //!   killed at any moment.
-//! - A point is created conditionally, under the number after the newest one that its writer has read
-//!   before its captures. So concurrent writers add points in the order of the cluster's history.
+//! - A point's sequence is above every one that its writer has listed before its captures, and no other
+//!   point has it (`point_log`). So concurrent writers add points in the order of the cluster's history.
 //! - An object is deleted only if the remaining points prove that none of them, and no later one,
 //!   refers to it (`expiry`).
 //!
@@ -23,6 +23,7 @@ mod expiry;
 mod holds;
 mod location;
 mod point;
+mod point_log;
 mod repository;
 mod restore_source;
 mod runner;
@@ -32,6 +33,7 @@ pub use copier::ClusterSource;
 pub use holds::Hold;
 pub use location::BackupLocation;
 pub use point::{RestorePoint, read_time_ms};
+pub use point_log::PointListing;
 pub use repository::Repository;
 pub use restore_source::{RestoreSource, SourceRecord};
 pub use runner::{BackupOptions, BackupProgress, run_backup};

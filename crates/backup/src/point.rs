@@ -27,6 +27,8 @@ pub struct RestorePoint {
     /// It refers to an object that the previous point proves to be garbage, or has a lower watermark.
     /// That happens after the cluster has returned to an earlier state.
     pub(crate) is_discontinuous: bool,
+    /// Random. It tells the claims of one sequence apart.
+    pub(crate) id: u64,
 }
 
 /// One shard of a [`RestorePoint`].

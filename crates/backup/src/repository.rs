@@ -1,4 +1,7 @@
-//! Reads and writes the objects, blobs and restore points of one backup.
+//! Reads and writes the objects, blobs and records of one backup.
+//!
+//! No put replaces intact content. Some servers store an empty object if the writer dies before the body
+//! of its put, so a repeated put of the same bytes could destroy them.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
@@ -10,7 +13,7 @@ use lazypage_core::{
 };
 use lazypage_layers::{StoredObject, create_object};
 use lazypage_shard::CaptureSummary;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -44,16 +47,8 @@ pub(crate) async fn read_whole(store: &dyn ObjectStore, path: &Path) -> Result<O
     accept_absence(async { store.get(path).await?.bytes().await }.await)
 }
 
-pub(crate) fn get_point_path(sequence: u64) -> String {
-    format!("points/{sequence:016x}")
-}
-
 pub(crate) fn get_object_path(object: StoredObject) -> String {
     format!("objects/{}", object.to_backup_name())
-}
-
-fn format_blob_name(sequence: u64, content: &[u8]) -> String {
-    format!("states/{sequence:016x}-{}", Digest::hash_bytes(content))
 }
 
 /// Returns the sequence of the point for which the blob `name` was written.
@@ -99,7 +94,8 @@ impl Repository {
     }
 
     pub(crate) async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        let Some(content) = read_whole(&*self.store, &path.into()).await? else { return Ok(None) };
+        let content = read_whole(&*self.store, &path.into()).await?;
+        let Some(content) = content.filter(|content| !content.is_empty()) else { return Ok(None) };
         match content.split_last_chunk().filter(|(body, hash)| Digest::hash_bytes(body).0 == **hash)
         {
             Some(([RECORD_VERSION, value @ ..], _)) => decode_value(path, value).map(Some),
@@ -108,53 +104,24 @@ impl Repository {
         }
     }
 
-    /// Returns the sequences of the restore points, ascending.
-    pub async fn list_sequences(&self) -> Result<Vec<u64>> {
-        let parse_path = |path: String| u64::from_str_radix(path.strip_prefix("points/")?, 16).ok();
-        let sequences = self.list_paths("points").await?.into_iter().filter_map(parse_path);
-        Ok(Vec::from_iter(BTreeSet::from_iter(sequences)))
-    }
-
-    /// Returns the restore points with `sequences`, without those that have expired.
-    pub async fn read_points(&self, sequences: Vec<u64>) -> Result<Vec<RestorePoint>> {
-        stream::iter(sequences)
-            .map(|sequence| async move { self.read_record(&get_point_path(sequence)).await })
-            .buffered(READS_IN_FLIGHT)
-            .try_filter_map(|point| async move { Ok(point) })
-            .try_collect()
-            .await
-    }
-
-    /// Returns the newest restore point that was created at or before `time_ms`.
-    pub async fn find_point(&self, time_ms: u64) -> Result<Option<RestorePoint>> {
-        'listing: loop {
-            for sequence in self.list_sequences().await?.into_iter().rev() {
-                match self.read_record::<RestorePoint>(&get_point_path(sequence)).await? {
-                    Some(point) if point.created_at_ms <= time_ms => return Ok(Some(point)),
-                    Some(_) => {}
-                    // It has expired, so there may be a newer one.
-                    None => continue 'listing,
-                }
-            }
-            return Ok(None);
-        }
+    /// Stores `content` under a name that no other writer uses.
+    pub(crate) async fn create_unique(&self, path: &str, content: Bytes) -> Result<()> {
+        let result =
+            create_object(&*self.store, &path.into(), content, UploadPriority::Normal).await;
+        result.map_err(convert_storage_error)
     }
 
     /// Stores a blob of the point `sequence`, and returns its name.
     pub(crate) async fn write_blob(&self, sequence: u64, content: Vec<u8>) -> Result<String> {
-        let name = format_blob_name(sequence, &content);
-        self.store
-            .put(&name.as_str().into(), content.into())
-            .await
-            .map_err(convert_storage_error)?;
+        let (id, digest) = (rand::random::<u64>(), Digest::hash_bytes(&content));
+        let name = format!("states/{sequence:016x}-{id:016x}-{digest}");
+        self.create_unique(&name, content.into()).await?;
         Ok(name)
     }
 
     async fn read_blob(&self, name: &str) -> Result<Bytes> {
         let content = read_whole(&*self.store, &name.into()).await?;
-        let is_intact = |content: &Bytes| {
-            parse_blob_sequence(name).is_some_and(|index| format_blob_name(index, content) == name)
-        };
+        let is_intact = |content: &Bytes| name.ends_with(&Digest::hash_bytes(content).to_string());
         content
             .filter(is_intact)
             .ok_or_else(|| error!(Corrupt, "{name} of the backup is missing or damaged"))
@@ -226,8 +193,18 @@ impl Repository {
     }
 
     pub(crate) async fn write_object(&self, object: StoredObject, content: Bytes) -> Result<()> {
-        let path = get_object_path(object).into();
-        self.store.put(&path, content.into()).await.map(drop).map_err(convert_storage_error)
+        let (path, payload) = (get_object_path(object).into(), PutPayload::from(content));
+        let result = match self.store.put_opts(&path, payload.clone(), PutMode::Create.into()).await
+        {
+            Err(object_store::Error::AlreadyExists { .. }) => match self.store.head(&path).await {
+                Ok(meta) if meta.size != object.length => {
+                    self.store.put(&path, payload).await.map(drop)
+                }
+                result => result.map(drop),
+            },
+            result => result.map(drop),
+        };
+        result.map_err(convert_storage_error)
     }
 
     pub(crate) async fn read_object(

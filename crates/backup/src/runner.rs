@@ -28,12 +28,15 @@ use crate::{
     expiry::Expiry,
     point::{PointObjects, ShardEntry},
     read_time_ms,
-    repository::{READS_IN_FLIGHT, convert_join_error, get_point_path, run_blocking},
+    repository::{READS_IN_FLIGHT, convert_join_error, run_blocking},
     state_codec::compress_state,
 };
 
 /// After a failure, a continuous backup starts again after this long, or after its interval.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+
+/// Two writers that claim one sequence both give up, and start again at different times.
+const MAX_CONFLICT_DELAY: Duration = Duration::from_millis(500);
 
 /// The settings of [`run_backup`].
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +83,9 @@ pub async fn run_backup(
         };
         match (run.await, options.interval) {
             // Another process has added a point.
-            (Err(error), _) if error.kind == ErrorKind::StaleSnapshot => {}
+            (Err(error), _) if error.kind == ErrorKind::StaleSnapshot => {
+                sleep(MAX_CONFLICT_DELAY.mul_f64(rand::random())).await;
+            }
             (Err(error), Some(interval)) if error.kind.is_transient() => {
                 progress.report_error("round", &error);
                 sleep(interval.min(MAX_RESTART_DELAY)).await;
@@ -151,6 +156,8 @@ struct Runner {
     shards: Vec<ShardSlot>,
     /// The sequence of the newest point, or 0.
     sequence: u64,
+    /// That of the next point. It is above every claim from before the captures.
+    next_sequence: u64,
     /// Absent if there is no point, or if it is damaged.
     newest_objects: Option<PointObjects>,
     /// The revoked devices of the last point that this runner has added, and their blob.
@@ -173,6 +180,7 @@ impl Runner {
         progress: Arc<BackupProgress>,
     ) -> Result<Self> {
         let newest = repository.find_point(u64::MAX).await?;
+        let next_sequence = repository.list_points().await?.get_claimed_sequence() + 1;
         progress.point_time_ms.store(newest.as_ref().map_or(0, RestorePoint::get_time_ms), Relaxed);
         let identified = source.clone();
         let cluster = run_blocking(move || identified.identify_cluster()).await?;
@@ -208,6 +216,7 @@ impl Runner {
             newest_objects: collect_objects(&shards),
             shards,
             sequence: newest.map_or(0, |point| point.sequence),
+            next_sequence,
             revocations: None,
             copies: JoinSet::new(),
             expiry_task: JoinSet::new(),
@@ -289,7 +298,7 @@ impl Runner {
     /// Adds no point until each shard has been captured once.
     async fn add_point(&mut self, revoked_devices: Vec<String>) -> Result<()> {
         let Some(objects) = collect_objects(&self.shards) else { return Ok(()) };
-        let (copier, sequence) = (self.copier.clone(), self.sequence + 1);
+        let (copier, sequence) = (self.copier.clone(), self.next_sequence);
         // A new cluster may have taken the address of this one since the runner started.
         let source = copier.cluster.clone();
         if run_blocking(move || source.identify_cluster()).await? != self.cluster {
@@ -322,14 +331,13 @@ impl Runner {
             shards: self.shards.iter().map(|shard| shard.entry.clone()).collect(),
             revocations,
             is_discontinuous,
+            id: rand::random(),
         };
-        // The expiry of another process may have freed the sequence, if this one was paused.
-        if repository.list_sequences().await?.last().is_some_and(|last| *last >= sequence)
-            || !repository.create_record(&get_point_path(sequence), &point).await?
-        {
+        if !repository.add_point(&point, self.sequence).await? {
             return Err(describe_stale_runner());
         }
         copier.progress.point_time_ms.store(point.get_time_ms(), Relaxed);
+        self.next_sequence += 1;
         (self.sequence, self.newest_objects) = (sequence, Some(objects));
         Ok(())
     }

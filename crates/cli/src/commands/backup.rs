@@ -191,11 +191,11 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
     let repository = Repository::open(&arguments.credentials.parse_url(&arguments.target)?)?;
     let newest = (repository.find_point(u64::MAX).await?)
         .ok_or_else(|| error!(SnapshotNotFound, "the target has no restore point yet"))?;
-    let points = repository.read_points(repository.list_sequences().await?).await?;
+    let points = repository.read_all_points().await?;
     for point in points.first().into_iter().chain([&newest]).filter(|_| verify) {
         let result = repository.verify_point(point).await;
         // A running backup may have expired the point meanwhile.
-        if result.is_err() && repository.list_sequences().await?.contains(&point.sequence) {
+        if result.is_err() && repository.list_points().await?.contains_point(point) {
             result?;
         }
     }

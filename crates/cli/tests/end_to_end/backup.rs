@@ -214,7 +214,12 @@ fn restored_cluster_serves_from_the_backup_whose_expiry_spares_its_objects() {
     new.cli.assert_content_equals("jobs", &expected);
     assert_eq!(list_objects(&own_bucket), [""; 0]);
 
-    own_bucket.lock_state().refused_put_keys.clear();
+    // A node that dies during a put can leave an empty object on some servers.
+    let mut state = own_bucket.lock_state();
+    for name in std::mem::take(&mut state.refused_put_keys) {
+        state.objects.insert(format!("prefix/layers/{name}"), Default::default());
+    }
+    drop(state);
     backup_bucket.set_fault(None);
     target.run(&new, "release").expect_success();
     assert_eq!(list_objects(&backup_bucket), backed_up_objects);
@@ -322,8 +327,8 @@ fn restore_refuses_a_used_cluster_and_names_the_volume_whose_object_is_damaged()
     fs::write(&path, [&[0; 1000], &content[1000..]].concat()).unwrap();
     target.restore(&new, "--verify").expect_error(1, "Corrupt");
 
-    // A backup replaces an object that is missing.
-    fs::remove_file(&path).unwrap();
+    // A backup replaces an object that an interrupted put has left empty.
+    fs::write(&path, "").unwrap();
     target.back_up(&old, "");
     assert_eq!(fs::read(&path).unwrap(), content);
     assert_eq!(target.restore(&new, "--verify").expect_success()["failures"], json!([]));

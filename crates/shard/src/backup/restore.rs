@@ -13,6 +13,7 @@ use std::{
 use futures::{StreamExt, stream};
 use lazypage_core::{Digest, Result, UploadPriority, bail, error};
 use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
+use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
 use crate::{
@@ -81,7 +82,8 @@ impl Shard {
         referenced: &BTreeSet<StoredObject>,
     ) -> Result<HashMap<ObjectId, u64>> {
         let mut lengths = list_layer_objects(&*self.object_store, self.id).await?;
-        let absent = referenced.iter().filter(|object| !lengths.contains_key(&object.id));
+        let absent =
+            referenced.iter().filter(|object| lengths.get(&object.id) != Some(&object.length));
         let absent = Vec::from_iter(absent.copied());
         if let Some(fallback) = self.layer_store.get_fallback().filter(|_| !absent.is_empty()) {
             let stored = fallback.select_stored(absent).await?;
@@ -90,13 +92,16 @@ impl Shard {
         Ok(lengths)
     }
 
-    /// Returns the referenced objects that the shard's own storage lacks.
+    /// Returns the referenced objects that the shard's own storage lacks. Some servers store an empty
+    /// object if the writer dies during its put, so the length counts too.
     async fn list_uncopied_objects(&self) -> Result<BTreeSet<StoredObject>> {
         let mut objects = self.collect_referenced_objects();
         let lengths = list_layer_objects(&*self.object_store, self.id).await?;
         // A sweep may have deleted an object during the listing.
         let referenced = self.collect_referenced_objects();
-        objects.retain(|object| !lengths.contains_key(&object.id) && referenced.contains(object));
+        objects.retain(|object| {
+            lengths.get(&object.id) != Some(&object.length) && referenced.contains(object)
+        });
         Ok(objects)
     }
 
@@ -152,7 +157,11 @@ impl Shard {
             bail!(Corrupt, "the backup lacks object {}", object.id);
         };
         object.verify_content(&content)?;
-        create_object(&*self.object_store, &object.id.to_path(), content, UploadPriority::Low)
+        let (store, path) = (&*self.object_store, object.id.to_path());
+        if store.head(&path).await.is_ok_and(|meta| meta.size != object.length) {
+            store.delete(&path).await.map_err(convert_storage_error)?;
+        }
+        create_object(store, &path, content, UploadPriority::Low)
             .await
             .map_err(convert_storage_error)
     }

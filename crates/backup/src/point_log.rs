@@ -1,0 +1,182 @@
+//! Adds, finds and deletes restore points, with any number of writers.
+//!
+//! A point is a *claim*, `points/SEQUENCE-ID`, which holds its record, and an empty marker beside it. A
+//! writer stores its claim, then lists, and then stores the marker. It gives up if the listing has another
+//! claim with that sequence or a higher one, or a newer point than the one that it continues.
+//!
+//! So one sequence has at most one point. An expiry deletes the older claims first, which voids a late
+//! marker. It does nothing while the highest claim lacks its marker, since that writer may continue an
+//! older point.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lazypage_core::{Result, bail};
+
+use crate::{Repository, RestorePoint, repository::READS_IN_FLIGHT};
+
+const MARKER_SUFFIX: &str = ".complete";
+
+impl RestorePoint {
+    pub(crate) fn get_path(&self) -> String {
+        format!("points/{:016x}-{:016x}", self.sequence, self.id)
+    }
+}
+
+fn parse_sequence(path: &str) -> Option<u64> {
+    u64::from_str_radix(path.strip_prefix("points/")?.split_once('-')?.0, 16).ok()
+}
+
+/// One listing of the points.
+pub struct PointListing {
+    /// The claims and markers, each with its sequence.
+    paths: BTreeMap<String, u64>,
+}
+
+impl PointListing {
+    /// Iterates over the claims that have their marker, oldest first.
+    pub(crate) fn iter_points(&self) -> impl DoubleEndedIterator<Item = &String> {
+        self.paths.keys().filter(|path| self.paths.contains_key(&format!("{path}{MARKER_SUFFIX}")))
+    }
+
+    /// Returns whether `point` is complete and has not expired.
+    pub fn contains_point(&self, point: &RestorePoint) -> bool {
+        self.iter_points().any(|path| *path == point.get_path())
+    }
+
+    /// Returns the sequence of the newest point, or 0.
+    pub(crate) fn get_newest_sequence(&self) -> u64 {
+        self.iter_points().next_back().map_or(0, |path| self.paths[path])
+    }
+
+    /// Returns the highest sequence that any writer has claimed, or 0.
+    pub(crate) fn get_claimed_sequence(&self) -> u64 {
+        self.paths.values().copied().max().unwrap_or(0)
+    }
+}
+
+impl Repository {
+    /// Lists the points and the claims.
+    pub async fn list_points(&self) -> Result<PointListing> {
+        let paths = self.list_paths("points").await?.into_iter();
+        let paths = paths.filter_map(|path| parse_sequence(&path).map(|sequence| (path, sequence)));
+        Ok(PointListing { paths: paths.collect() })
+    }
+
+    /// Returns all restore points, oldest first.
+    pub async fn read_all_points(&self) -> Result<Vec<RestorePoint>> {
+        self.read_points(self.list_points().await?.iter_points().cloned().collect()).await
+    }
+
+    /// Returns the restore points at `paths`, without those that have expired.
+    pub(crate) async fn read_points(&self, paths: Vec<String>) -> Result<Vec<RestorePoint>> {
+        stream::iter(paths)
+            .map(|path| async move { self.read_record(&path).await })
+            .buffered(READS_IN_FLIGHT)
+            .try_filter_map(|point| async move { Ok(point) })
+            .try_collect()
+            .await
+    }
+
+    /// Returns the newest restore point that was created at or before `time_ms`.
+    pub async fn find_point(&self, time_ms: u64) -> Result<Option<RestorePoint>> {
+        let mut previous_paths = Vec::new();
+        'listing: loop {
+            let paths = Vec::from_iter(self.list_points().await?.iter_points().rev().cloned());
+            let is_repeated = std::mem::replace(&mut previous_paths, paths.clone()) == paths;
+            for path in paths {
+                match self.read_record::<RestorePoint>(&path).await? {
+                    Some(point) if point.created_at_ms <= time_ms => return Ok(Some(point)),
+                    Some(_) => {}
+                    None if is_repeated => bail!(Corrupt, "{path} of the backup is empty"),
+                    // It has expired, so there may be a newer one.
+                    None => continue 'listing,
+                }
+            }
+            return Ok(None);
+        }
+    }
+
+    /// Adds `point` after the point `previous_sequence`. Returns `false` if another writer interferes.
+    pub(crate) async fn add_point(
+        &self,
+        point: &RestorePoint,
+        previous_sequence: u64,
+    ) -> Result<bool> {
+        let path = point.get_path();
+        self.create_record(&path, point).await?;
+        let listing = self.list_points().await?;
+        let rivals = listing.paths.iter().filter(|(_, sequence)| **sequence >= point.sequence);
+        if !rivals.map(|(path, _)| path).eq([&path])
+            || listing.get_newest_sequence() != previous_sequence
+        {
+            return Ok(false);
+        }
+        self.create_unique(&format!("{path}{MARKER_SUFFIX}"), Default::default()).await?;
+        // An expiry may have voided the claim. It then follows a point with later captures.
+        Ok(true)
+    }
+
+    /// Deletes every claim and marker of `listing` but those of the points `retained`.
+    pub(crate) async fn delete_other_points(
+        &self,
+        listing: &PointListing,
+        retained: &[RestorePoint],
+    ) -> Result<()> {
+        let retained = BTreeSet::from_iter(retained.iter().map(RestorePoint::get_path));
+        // Oldest first, so an interruption leaves no point whose discontinuous predecessor is gone.
+        for path in listing.paths.keys() {
+            if !retained.contains(path.strip_suffix(MARKER_SUFFIX).unwrap_or(path)) {
+                self.delete_paths(vec![path.clone()]).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use lazypage_core::{Digest, wire::ClusterIdentity};
+    use lazypage_shard::testing::FaultyStore;
+
+    use super::*;
+
+    /// Continues the newest point, as a runner does.
+    async fn add_next_point(repository: &Repository, id: u64) -> Option<(u64, u64)> {
+        let listing = repository.list_points().await.ok()?;
+        let point = RestorePoint {
+            sequence: listing.get_claimed_sequence() + 1,
+            cluster: ClusterIdentity { cluster_id: Digest::default(), shard_count: 0 },
+            created_at_ms: 0,
+            shards: Vec::new(),
+            revocations: String::new(),
+            is_discontinuous: false,
+            id,
+        };
+        let previous_sequence = listing.get_newest_sequence();
+        let is_added = repository.add_point(&point, previous_sequence).await.ok()?;
+        is_added.then_some((point.sequence, previous_sequence))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn racing_writers_never_add_two_points_with_one_sequence() {
+        for seed in 0..50 {
+            let store = FaultyStore::new(seed);
+            store.set_faults(0.05, Duration::from_millis(100));
+            let repository = &Repository::new(Arc::new(store));
+            let run_writer = async |writer_index: u64| {
+                let mut added = Vec::new();
+                for attempt_index in 0..30 {
+                    added
+                        .extend(add_next_point(repository, attempt_index * 3 + writer_index).await);
+                }
+                added
+            };
+            let added = futures::future::join_all((0..3).map(run_writer)).await.concat();
+            let sequences = BTreeSet::from_iter(added.iter().map(|(sequence, _)| sequence));
+            assert!(!added.is_empty() && sequences.len() == added.len(), "seed {seed}: {added:?}");
+        }
+    }
+}
