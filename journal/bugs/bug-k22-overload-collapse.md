@@ -1,6 +1,6 @@
 # K22: overload collapses
 
-Status: partly fixed. A volume recovers from a pause, but in overload it loses a fifth of its goodput: [volume-admission.md](../decisions/volume-admission.md)
+Status: partly fixed. A volume with spare CPU recovers from a pause, but in overload it loses up to a quarter of its goodput: [volume-admission.md](../decisions/volume-admission.md)
 
 Found by the developers' load runs ([overload.md](../decisions/overload.md)): at twice the morning's load there are fewer commits
 than at normal load.

@@ -142,13 +142,13 @@ These precede the two changes of the previous section. Unless a row says otherwi
 
 | Target | Measured | Verdict |
 | --- | --- | --- |
-| `collapse.py` prints 0.95 | 1.01, 1.00 and 0.96, at 49% to 68% of the CPU. With the history check, no violation, but 0.82 at 84% of the CPU. The host's speed varied by a factor of two | Met in three runs, and missed in the fourth |
+| `collapse.py` prints 0.95 | 1.01, 1.00 and 0.96, at 49% to 68% of the CPU. With conflicts they left 110 to 1,348 writes unresolved. Two runs with the history check had no violation, but printed 0.82 and 0.94, at 84% and 80% of the CPU. The host's speed varied by a factor of two | Met up to 68% of the CPU, and missed from 80% |
 | 900 writers keep 90% | 423 commits/s at 1,575 offered, against 525 at 540. A run with the history check had no violation | Missed: 81%, in one run |
-| 3,000 writers keep 90% | 199, 260 and 395 commits/s at 765 offered, while the host's speed varied | No valid ratio |
-| No device starves | With 900 writers, the longest wait for a commit was 18 to 22 s, in runs of 32 s | Shown only for such short runs |
+| 3,000 writers keep 90% | 400 commits/s at 1,620 offered, against 531 at 540 | Missed: 75%, in one run |
+| No device starves | The longest wait for a commit was 18 to 22 s with 900 writers in runs of 32 s, and 29 s with 3,000 in 38 s | Shown only for such short runs |
 | Other volumes' p99 rises by 25% | Bad link: 10% and 12%. LTE: 33% and 41%. Loopback: from 10 to 58 and 61 ms | Met on the bad link only |
 | Wakes keep 90%, and recover in 10 s | 218 wakes/s at 515 offered, which was the highest rate seen. The p99 was within 25% of its median after 8 s, except for one second at 14 s | One run, at only 2.4 times that rate |
-| `queued.toml` keeps its p99 | At scale 0.05, the build before this work had 805 ms | Not measured |
+| `queued.toml` keeps its p99 | 878 ms at scale 0.05, against 805 ms before this work, under another load of the machine | 9% higher, in one run each |
 
 The remaining loss is SQL: 4.3 runs per commit in overload, against 2.7 at capacity. By estimate, preludes add 0.8, the recordings of blocked writes 0.4, and further conflicts the rest.
 
