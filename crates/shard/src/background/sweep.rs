@@ -74,7 +74,7 @@ impl Shard {
         let mut committed = self.background.committed_checkpoint.subscribe();
         let count_errors = || self.background.counters.lock().background_error_count;
         let (start_time, start_error_count) = (Instant::now(), count_errors());
-        let mut previous_error_count = None;
+        let (mut previous_error_count, mut is_repetition) = (None, false);
         let mut swept_bytes = self.count_replacing_bytes();
         loop {
             tokio::select! {
@@ -84,13 +84,14 @@ impl Shard {
                         return;
                     }
                     // The first sweeps of a term, and those after an error, find late puts.
-                    if previous_error_count == Some(count_errors()) {
+                    if previous_error_count == Some(count_errors()) && !is_repetition {
                         self.wait_until_sweep_is_due(swept_bytes).await;
                     }
                 }
                 // An idle shard writes no checkpoint that would start this sweep.
                 () = self.wait_for_deferral_change() => {}
             }
+            is_repetition = false;
             if start_time.elapsed() >= LATE_PUT_DELAY {
                 // This sweep sees the late puts of earlier leaders.
                 previous_error_count.get_or_insert(start_error_count);
@@ -107,7 +108,7 @@ impl Shard {
                 // An idle shard writes no further checkpoint, so this sweep is repeated.
                 let delay = LATE_PUT_DELAY.saturating_sub(self.config.idle_delay);
                 if timeout(delay, committed.changed()).await.is_err() {
-                    previous_error_count = error_count;
+                    (previous_error_count, is_repetition) = (error_count, true);
                 }
                 committed.mark_changed();
             }
