@@ -41,15 +41,8 @@ impl FileStore {
     /// and with `InvalidArgument` if it is not a replica but has a file that a replica would write.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref();
-        if directory == Path::new(":memory:") {
-            bail!(
-                InvalidArgument,
-                "a replica needs a directory for its outbox, and cannot be \":memory:\"; \
-                 pass a temporary directory, or run SQL remotely"
-            );
-        }
         let add_path = |cause| describe_failure(directory, cause);
-        let directory = std::path::absolute(directory).map_err(add_path)?;
+        let directory = resolve_directory(directory)?;
         let new_count = directory.ancestors().take_while(|path| !path.exists()).count();
         let mut builder = fs::DirBuilder::new();
         #[cfg(unix)]
@@ -92,6 +85,18 @@ impl FileStore {
         }
         sync_directory(&self.directory)
     }
+}
+
+/// Returns the absolute path of the replica `directory`.
+pub(crate) fn resolve_directory(directory: &Path) -> Result<PathBuf> {
+    if directory == Path::new(":memory:") {
+        bail!(
+            InvalidArgument,
+            "a replica needs a directory for its outbox, and cannot be \":memory:\"; \
+                 pass a temporary directory, or run SQL remotely"
+        );
+    }
+    std::path::absolute(directory).map_err(|cause| describe_failure(directory, cause))
 }
 
 fn is_file_at(file: &File, path: &Path) -> io::Result<bool> {

@@ -84,8 +84,7 @@ impl ReplicaLocation {
     /// The working directory may change before the replica opens again.
     pub(super) fn into_absolute(mut self) -> Result<Self> {
         let (Self::Exclusive(path) | Self::Shared(path) | Self::Root(path)) = &mut self;
-        *path = std::path::absolute(&path)
-            .map_err(|cause| error!(Io, "{}: {cause}", path.display()))?;
+        *path = crate::file_store::resolve_directory(path)?;
         Ok(self)
     }
 
