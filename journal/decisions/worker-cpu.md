@@ -61,9 +61,24 @@ So several scripts in one message would gain at most that, and were not built. T
 With thin LTO, at commit `81974a65` on the idle machine, one volume committed 2,593, 2,487 and 2,451 times a second, in `script` mode for 12 s.
 That is no more than the 2,426 to 2,780 of [shared-pages](shared-pages.md), on another VM. The alternating runs of 0.3.0 failed to start, because its simulator lacks a flag that I passed.
 
+They were repeated on a busy machine, for 10 s each. 0.3.0 committed 1,581, 1,513 and 1,358 times a second. Commit `1da02094`, as an incremental build without LTO, committed
+1,916 and 1,693, and its second run gave no report within 45 s. That is 1.2 times, and the quiet runs of [shared-pages](shared-pages.md) had 2.0 to 2.2. So twice the rate is not shown for this build.
+
 ## `national.toml` on whole nodes
 The same build took **4.12 ms per commit** at scale 0.1, in one run of 60 s, with a p99 of 1.35 s and all wakes complete. The goal is 4 ms.
 That run includes the first use of most volumes. The run of 0.3.0 beside it did not end within the 240 s that I had allowed.
+
+Three further runs used scale 0.05 for 40 s, with three cores for each node of a busy machine. The two runs of commit `1da02094` were simultaneous, and overlapped
+the setup of the third, which overloaded the machine.
+
+| Build | ms per commit |
+| --- | --- |
+| 0.3.0 | 11.16 |
+| `1da02094`, incremental and without LTO | 5.49 |
+| The same, on a copy of the workload without ANALYZE | 5.40 |
+
+So ANALYZE adds about 2%, which agrees with the profile. The cost is about half of 0.3.0's, and the goal of a sixth is missed. Only 3% of the remainder depends on the schema,
+so that goal needs the same steps as the morning's.
 
 ## Options that were not built
 | Option | Why not |
