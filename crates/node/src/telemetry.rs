@@ -11,6 +11,8 @@ pub fn update_gauges(node: &Node) {
     let (running_count, waiting_count) = node.workers.count_scripts();
     gauge!("lazypage_worker_scripts_running").set(running_count as f64);
     gauge!("lazypage_worker_scripts_waiting").set(waiting_count as f64);
+    // This exports the gauge before the first watcher.
+    gauge!("lazypage_watchers").increment(0);
     gauge!("lazypage_active_volumes").set(node.sequencers.count_sequencers() as f64);
 
     let storage = node.layer_store.get_statistics();

@@ -31,15 +31,8 @@ const ROUND_INTERVAL_PER_UNINDEXED_WATCHER: Duration = Duration::from_micros(50)
 type Registry = Mutex<BTreeMap<VolumeId, Weak<WatchedVolume>>>;
 
 /// The volumes of one node that have watchers.
+#[derive(Default)]
 pub struct WatchedVolumes(Arc<Registry>);
-
-impl Default for WatchedVolumes {
-    /// Registers the gauge, so that a node exports it before its first watcher.
-    fn default() -> Self {
-        metrics::gauge!("lazypage_watchers").increment(0);
-        Self(Arc::default())
-    }
-}
 
 /// Its watchers own it. Dropping it ends its rounds.
 struct WatchedVolume {
