@@ -1,7 +1,7 @@
 //! Access tokens: only signed ones within their key's level pass, and a client reads that level.
 #![no_main]
 
-#[allow(dead_code)]
+#[allow(dead_code, unexpected_cfgs, unfulfilled_lint_expectations)]
 #[path = "../../crates/client/src/token.rs"]
 mod client_token;
 
