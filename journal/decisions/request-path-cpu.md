@@ -90,5 +90,5 @@ scripts by hash, from the request to the worker's compiled statement. Releases c
 ## The whole morning at scale 1
 
 With shared pages, shared schemas and these changes together, commit cfc5f0a2 takes 1.91 to 2.17 ms per commit, and 0.3.0 takes 3.37 to 4.61
-([runs](../../docs/reference/performance.md#server-cpu-per-commit)). The medians' ratio is 0.60, against a goal of 0.20, and the floor of 0.42 ms is
+([later runs](worker-cpu.md#the-whole-morning-at-scale-1)). The medians' ratio is 0.60, against a goal of 0.20, and the floor of 0.42 ms is
 a fifth of today's figure. Release 0.2.0, at 1.17 to 1.35 ms, is still faster. The changes were not measured apart at this scale.

@@ -89,6 +89,14 @@ so that goal needs the same steps as the morning's.
 | One copy of a statement for all catalogs | Compilation is 1.1% of `national.toml` |
 | Huge pages | 1 to 3%, for memory ([node-memory](node-memory.md)) |
 
+## The whole morning at scale 1
+With these changes and those of the request path, commit `eb91112e` takes 1.67 to 2.24 ms per commit, and 0.3.0 takes 4.08 to 4.24
+([runs](../../docs/reference/performance.md#server-cpu-per-commit)). The medians' ratio is 0.51, and that of the worst pair 0.53, against a goal of 0.20.
+The p99 is up to 1.43 s, against a goal of 1.3 s.
+
+The previous series had a ratio of 0.60, but its new build took 1.91 to 2.17 ms. So the ratio fell because 0.3.0 was slower on this VM.
+The three runs differ by more than the expected gain, and do not show one by themselves. The two new builds were not compared directly at this scale.
+
 ## Distance to the roofline
 In the morning, workers take about 450 µs per commit against a floor of 85, and Raft with the log about 200 against 30. Local changes here gain under 1% each.
 The larger steps remove whole jobs: a `checked` write that carries its page deltas, and no run of a learned query whose pages are unchanged.
