@@ -1,7 +1,8 @@
 //! Access tokens: only signed ones within their key's level pass, and a client reads that level.
 #![no_main]
+#![allow(unexpected_cfgs, reason = "the included module names a feature of the client")]
 
-#[allow(dead_code, unexpected_cfgs, unfulfilled_lint_expectations)]
+#[allow(dead_code, unfulfilled_lint_expectations)]
 #[path = "../../crates/client/src/token.rs"]
 mod client_token;
 
