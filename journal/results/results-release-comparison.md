@@ -24,6 +24,6 @@ The share of writes that conflict is 0.43%, against 0.30% in 0.1.0. The likely c
 
 ## What the fixes of 0.3.0 cost
 
-`6058e583` against `bb9feb3`, by the same method, and `hot.toml` at scale 1 for 45 s. [performance.md](../../docs/reference/performance.md#cost-of-030) has the table.
+`6058e583` against `bb9feb3`, by the same method, and `hot.toml` at scale 1 for 45 s. [results-before-0.4.md](results-before-0.4.md#cost-of-030) has the table.
 The host withheld 2,181 CPU seconds during the second pair of runs of `6058e583`, 855 during the third of `bb9feb3`, and at most 54 in the others. In that
 second run the hot volume collapsed (K22), and the tool still printed PASSED with 12,190 unresolved writes.
