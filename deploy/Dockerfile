@@ -6,7 +6,8 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY testing testing
-# A member of the Cargo workspace.
+# Members of the Cargo workspace.
+COPY bindings/node bindings/node
 COPY bindings/sqlite bindings/sqlite
 RUN cargo install --locked --path crates/cli --root /installed
 
