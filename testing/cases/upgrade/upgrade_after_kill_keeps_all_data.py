@@ -1,4 +1,4 @@
-"""Input: a cluster of release 0.1.0, and one of 0.2.0, has layers, a named snapshot, a lease, a
+"""Input: a cluster of each of the releases 0.1.0 to 0.3.0 has layers, a named snapshot, a lease, a
 revoked device and a minimum user version. All its processes and three writing devices are killed
 under load. The servers are upgraded, an old device tries to sync, and the devices are upgraded.
 The cluster then collects garbage, loses its nodes' disks and is rebuilt.
@@ -107,6 +107,8 @@ def check_upgrade(release: str) -> None:
     for directory in [*writer_directories, sleeper_directory]:
         with client.open_replica("jobs", directory) as replica:
             assert not replica.sync().conflicts and not replica.list_outbox()
+            rows = replica.query("PRAGMA integrity_check").rows
+            check_result(f"{release}: an old replica has valid pages", rows == [("ok",)], rows)
     records = [line.split() for line in log_path.read_text().splitlines()]
     with client.open_replica("jobs", sleeper_directory) as replica:
         names = [name for (name,) in replica.query(NAMES_SQL).rows]
@@ -141,4 +143,5 @@ def check_upgrade(release: str) -> None:
 
 check_upgrade("0.1.0")
 check_upgrade("0.2.0")
+check_upgrade("0.3.0")
 exit_with_status()
