@@ -41,6 +41,9 @@ pub struct RunOptions {
     /// Where to write the time and volume of each acknowledged commit, as CSV.
     #[arg(long = "commit-times", value_name = "FILE")]
     pub commit_times_file: Option<PathBuf>,
+    /// Where to write the start time, group and latencies of each wake, as CSV.
+    #[arg(long = "wake-times", value_name = "FILE")]
+    pub wake_times_file: Option<PathBuf>,
     /// Holds the cluster, its logs and temporary files. By default, a temporary directory.
     #[arg(long = "work-dir", value_name = "DIR")]
     pub work_directory: Option<PathBuf>,

@@ -143,6 +143,8 @@ pub struct GroupResults {
     /// The parts of each value in `wake_to_first_ack_ms`.
     pub wake_phases: Vec<WakePhases>,
     pub wake_to_complete_ms: Vec<f32>,
+    /// The start of the wake of each value in `wake_to_complete_ms`.
+    pub evaluated_wake_start_times_s: Vec<f32>,
     /// `wake_to_first_ack_ms` of the wakes in which no write was refused.
     pub unrefused_wake_to_first_ack_ms: Vec<f32>,
     pub commit_latency_ms: Vec<f32>,
@@ -238,6 +240,7 @@ impl GroupResults {
                 counters.evaluated_wake_count += 1;
                 counters.completed_wake_count += u64::from(latency_ms.is_finite());
                 self.wake_to_complete_ms.push(latency_ms);
+                self.evaluated_wake_start_times_s.push(wake.start_s as f32);
             }
         }
         if counters.issued_write_count > 0 {
@@ -256,6 +259,7 @@ impl GroupResults {
         self.wake_start_times_s.extend(other.wake_start_times_s);
         self.wake_phases.extend(other.wake_phases);
         self.wake_to_complete_ms.extend(other.wake_to_complete_ms);
+        self.evaluated_wake_start_times_s.extend(other.evaluated_wake_start_times_s);
         self.unrefused_wake_to_first_ack_ms.extend(other.unrefused_wake_to_first_ack_ms);
         self.commit_latency_ms.extend(other.commit_latency_ms);
         self.read_latency_ms.extend(other.read_latency_ms);

@@ -151,6 +151,9 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
     if let Some(path) = &options.commit_times_file {
         run.write_commit_times(path).with_context(|| format!("cannot write {path:?}"))?;
     }
+    if let Some(path) = &options.wake_times_file {
+        run.write_wake_times(path).with_context(|| format!("cannot write {path:?}"))?;
+    }
     match own_cluster {
         // Without a violation the outcome of every write is known, also of the unresolved ones.
         _ if options.setup.reuse_databases && report.violation_count == 0 => {
@@ -253,6 +256,23 @@ impl Run<'_> {
         for (time_s, database_index) in &self.measurements.load.acknowledgements {
             let volume = self.catalog.format_volume_name(self.plan, *database_index as usize);
             writeln!(writer, "{time_s:.3},{volume}")?;
+        }
+        Ok(writer.flush()?)
+    }
+
+    fn write_wake_times(&self, path: &Path) -> Result<()> {
+        let mut writer = BufWriter::new(fs::File::create(path)?);
+        writeln!(writer, "start_s,group,event,latency_ms")?;
+        for (group_index, group) in &self.measurements.load.groups {
+            let name = &self.plan.workload.devices[*group_index].name;
+            for (event, start_times_s, latencies_ms) in [
+                ("first_ack", &group.wake_start_times_s, &group.wake_to_first_ack_ms),
+                ("complete", &group.evaluated_wake_start_times_s, &group.wake_to_complete_ms),
+            ] {
+                for (start_s, latency_ms) in start_times_s.iter().zip(latencies_ms) {
+                    writeln!(writer, "{start_s:.3},{name},{event},{latency_ms:.1}")?;
+                }
+            }
         }
         Ok(writer.flush()?)
     }
