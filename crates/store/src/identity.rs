@@ -20,8 +20,9 @@ impl SetIdentity {
         *self.0.read()
     }
 
-    pub fn set_id(&self, id: Option<StoreSetId>) {
-        *self.0.write() = id;
+    /// Returns the previous id.
+    pub fn replace_id(&self, id: Option<StoreSetId>) -> Option<StoreSetId> {
+        std::mem::replace(&mut self.0.write(), id)
     }
 
     /// Fails if `peer_id` is that of another set. A process without an id joins the peer's set.

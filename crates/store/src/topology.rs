@@ -88,6 +88,10 @@ pub(crate) struct Topology {
 }
 
 struct View {
+    /// The stores of the configuration.
+    seeds: Vec<StoreAddress>,
+    /// Incremented when the view is discarded, so that a reply from before is not merged.
+    reset_count: u64,
     /// By store name. These override the members' addresses, since they may be those of proxies.
     configured_addresses: HashMap<String, String>,
     /// The names that a store has listed with their configured address.
@@ -99,6 +103,20 @@ struct View {
 }
 
 impl View {
+    fn new(seeds: Vec<StoreAddress>, dead_timeout: Duration, reset_count: u64) -> Self {
+        let addresses = seeds.iter().map(|store| (store.name.clone(), store.address.clone()));
+        Self {
+            configured_addresses: addresses.collect(),
+            membership: build_seed_membership(&seeds),
+            seeds,
+            reset_count,
+            directly_configured_names: HashSet::new(),
+            handles: HashMap::new(),
+            has_heard_from_store: false,
+            dead_timeout,
+        }
+    }
+
     fn record_direct_addresses(&mut self, reported: &Membership) {
         for (name, member) in &reported.members {
             if self.configured_addresses.get(name) == Some(&member.address) {
@@ -106,6 +124,12 @@ impl View {
             }
         }
     }
+}
+
+fn build_seed_membership<'a>(stores: impl IntoIterator<Item = &'a StoreAddress>) -> Membership {
+    Membership::from_members(stores.into_iter().map(|StoreAddress { name, address }| {
+        (name.clone(), Member { version: 0, state: StoreState::Active, address: address.clone() })
+    }))
 }
 
 impl RankedStore for Arc<StoreHandle> {
@@ -252,23 +276,15 @@ impl Topology {
         store_tuning: Option<&StoreTuning>,
         set_id: Option<StoreSetId>,
     ) -> Result<Arc<Self>> {
-        let configured_addresses: HashMap<_, _> =
-            stores.iter().map(|store| (store.name.clone(), store.address.clone())).collect();
-        if stores.is_empty() || configured_addresses.len() != stores.len() {
+        let dead_timeout = store_tuning.cloned().unwrap_or_default().dead_timeout;
+        let view = View::new(stores.to_vec(), dead_timeout, 0);
+        if stores.is_empty() || view.configured_addresses.len() != stores.len() {
             bail!(
                 InvalidArgument,
                 "`stores` must list at least one store, and each name only once"
             );
         }
         stores.iter().try_for_each(|store| check_name(&store.name))?;
-        let view = View {
-            configured_addresses,
-            directly_configured_names: HashSet::new(),
-            membership: Membership::default(),
-            handles: HashMap::new(),
-            has_heard_from_store: false,
-            dead_timeout: store_tuning.cloned().unwrap_or_default().dead_timeout,
-        };
         let topology = Arc::new(Self {
             peers: PeerClient::new(identity),
             is_store: store_tuning.is_some(),
@@ -277,20 +293,26 @@ impl Topology {
             view: RwLock::new(view),
             changes: watch::Sender::new(()),
         });
-        topology.set_identity.set_id(set_id);
-        topology.add_seeds(stores);
+        topology.set_identity.replace_id(set_id);
+        topology.update_handles(&mut topology.view.write());
         Ok(topology)
+    }
+
+    /// Accepts only the stores of the set `set_id` from now on. If a client has adopted another id
+    /// from the first store that answered, the membership of that set is discarded.
+    pub fn require_set_id(self: &Arc<Self>, set_id: StoreSetId) {
+        let view = &mut *self.view.write();
+        if self.set_identity.replace_id(Some(set_id)).is_some_and(|previous| previous != set_id) {
+            view.handles.values().for_each(|store| self.peers.remove_peer(&store.address));
+            *view = View::new(view.seeds.clone(), view.dead_timeout, view.reset_count + 1);
+            self.update_handles(view);
+        }
     }
 
     /// Adds those of `stores` whose names are unknown. The stores' own entries replace these.
     pub fn add_seeds(self: &Arc<Self>, stores: &[StoreAddress]) {
-        let build_entry = |store: &StoreAddress| {
-            let member =
-                Member { version: 0, state: StoreState::Active, address: store.address.clone() };
-            (store.name.clone(), member)
-        };
         let unknown_stores = stores.iter().filter(|store| self.get_state(&store.name).is_none());
-        self.merge_membership(Membership::from_members(unknown_stores.map(build_entry)));
+        self.merge_membership(build_seed_membership(unknown_stores));
     }
 
     pub fn encode_request<'a>(
@@ -448,6 +470,7 @@ impl Topology {
         store: &StoreHandle,
         membership: Membership,
     ) -> Result<StoreStatus> {
+        let reset_count = self.view.read().reset_count;
         let request = self.encode_request(&Request::Gossip(membership), []);
         let mut reported_directory = None;
         let result = match store.send_with_timeout(Lane::Small, request, GOSSIP_TIMEOUT).await {
@@ -463,9 +486,14 @@ impl Topology {
             )) => {
                 store.health.lock().directory_fingerprint = Some(directory_fingerprint);
                 reported_directory = directory;
-                self.view.write().record_direct_addresses(&membership);
-                self.merge_membership(membership);
-                let mut view = self.view.write();
+                let view = &mut *self.view.write();
+                if view.reset_count != reset_count {
+                    bail!(Unavailable, "store {}: the set id has changed meanwhile", store.name);
+                }
+                view.record_direct_addresses(&membership);
+                if view.membership.merge_entries(membership) {
+                    self.update_handles(view);
+                }
                 view.has_heard_from_store = true;
                 if !self.is_store {
                     view.dead_timeout = dead_timeout;

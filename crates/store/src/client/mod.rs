@@ -79,7 +79,18 @@ impl StoreClient {
 
     /// Refuses the stores of any set but `set_id` from now on. A store without an id joins it.
     pub fn require_set_id(&self, set_id: StoreSetId) {
-        self.topology.set_identity.set_id(Some(set_id));
+        self.topology.require_set_id(set_id);
+    }
+
+    /// Sends the id of [`Self::require_set_id`] to every store, which saves it before it answers.
+    /// Fails unless as many stores answer as a put needs.
+    pub async fn distribute_set_id(&self) -> Result<()> {
+        let reports = self.list_stores().await?;
+        let answer_count = reports.iter().filter(|report| report.status.is_some()).count();
+        if answer_count < ACKNOWLEDGED_COPY_COUNT.min(reports.len()) {
+            bail!(Unavailable, "only {answer_count} stores have saved the id of their set");
+        }
+        Ok(())
     }
 
     /// Also asks `stores` for the membership, unless some store has answered.

@@ -246,6 +246,7 @@ impl Store {
             Request::Gossip(membership) => self.handle_gossip(membership),
             Request::Put { info, is_repair } => {
                 self.check_active()?;
+                self.save_set_id()?;
                 let is_stored = self.disk.write_object(info, &payload, is_repair)?;
                 // A drain that began meanwhile may have been reported complete without this copy.
                 self.check_active()?;
@@ -326,7 +327,21 @@ impl Store {
         }
     }
 
+    /// Makes an adopted set id durable. A store that restarts without one joins any set.
+    fn save_set_id(&self) -> Result<()> {
+        let mut saved_set_id = self.saved_set_id.lock();
+        if let Some(set_id) = self.topology.set_identity.get_id().filter(|_| saved_set_id.is_none())
+        {
+            self.disk.write_set_id(set_id)?;
+            *saved_set_id = Some(set_id);
+        }
+        Ok(())
+    }
+
     fn handle_gossip(&self, mut membership: Membership) -> Reply {
+        if let Err(error) = self.save_set_id() {
+            tracing::warn!(%error, "cannot save the id of the set of stores");
+        }
         if let Some(member) =
             membership.members.get_mut(&self.name).filter(|it| it.address.is_empty())
         {
@@ -342,14 +357,6 @@ impl Store {
             match self.disk.write_membership(&membership) {
                 Ok(()) => *saved_membership = membership.clone(),
                 Err(error) => tracing::warn!(%error, "cannot save the membership"),
-            }
-        }
-        let mut saved_set_id = self.saved_set_id.lock();
-        if let Some(set_id) = self.topology.set_identity.get_id().filter(|_| saved_set_id.is_none())
-        {
-            match self.disk.write_set_id(set_id) {
-                Ok(()) => *saved_set_id = Some(set_id),
-                Err(error) => tracing::warn!(%error, "cannot save the id of the set of stores"),
             }
         }
         let counts = self.get_round_counts();

@@ -8,5 +8,6 @@ mod proxy;
 mod readiness;
 mod rebalancing;
 mod seaweedfs;
+mod set_identity;
 mod support;
 mod zones;

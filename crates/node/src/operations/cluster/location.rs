@@ -172,14 +172,28 @@ impl Location {
         node.topology.placement.submit_update(update).await.map_err(convert_placement_error)
     }
 
-    async fn update_confirmed_storage(&self, node: &Node) -> Result<()> {
+    /// Commits the id of the set of stores to the metadata, and has the stores save it.
+    ///
+    /// A store without an id joins any set, so this must complete before the cluster holds data. It
+    /// must not run before a listing has shown that no other cluster claims the stores.
+    pub async fn assign_store_set_id(&self, placement: &Placement) -> Result<()> {
+        let Some(client) = &self.store_client else { return Ok(()) };
         let topology = self.directory.get_topology();
-        if let Some(client) =
-            self.store_client.as_ref().filter(|_| topology.storage.store_set_id.is_none())
-            && let Some(id) = client.get_set_id().or(topology.cluster_id)
-        {
+        if topology.storage.store_set_id.is_none() {
+            let Some(id) = client.get_set_id().or(topology.cluster_id) else {
+                bail!(Unavailable, "the cluster has no id yet");
+            };
             let update = Update::ProposeStoreSetId(id);
-            node.topology.placement.submit_update(update).await.map_err(convert_placement_error)?;
+            placement.submit_update(update).await.map_err(convert_placement_error)?;
+        }
+        self.configure_store_client();
+        client.distribute_set_id().await
+    }
+
+    async fn update_confirmed_storage(&self, node: &Node) -> Result<()> {
+        // Release 0.3.0 chose the claim before the id.
+        if self.directory.get_topology().storage.store_set_id.is_none() {
+            self.assign_store_set_id(&node.topology.placement).await?;
         }
         self.submit_report(node, StorageEvidence::Claim).await
     }

@@ -52,6 +52,7 @@ impl ClusterMetadata for Metadata {
     }
 
     async fn vote_for_claim(&self, claim: String) -> Result<()> {
+        self.location.assign_store_set_id(&self.placement).await?;
         self.report_directory().await?;
         self.submit_update(Update::VoteForClaim(self.node_id, claim)).await
     }
