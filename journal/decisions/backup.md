@@ -39,8 +39,14 @@ The drill on SeaweedFS once found a published state "missing or damaged" after i
   (`point_log.rs`), which closes it, and does not rely on the atomicity of a conditional put.
 - **The cause,** as far as a probe shows it: SeaweedFS 4.18 stores an empty object if the connection ends between the headers and the body of a put (6 of 6
   times). Both writers gave equal states one name, so a killed put could replace the other's published blob. Each blob now has a name of its own, and an object is
-  put conditionally. Only one of the wrong length is replaced, so two writers that repair one such object can still collide.
+  put conditionally.
 - A restored cluster had the same fault: it took an empty object for a finished copy, and would have released the backup. It now compares lengths.
+- **That fix still repaired an object of the wrong length with an unconditional put.** A second probe opened a put, let another writer store the whole object, and then
+  closed the first connection. Without a condition, the object became empty (3 of 3 sizes). With `If-None-Match` or `If-Match` it stayed whole (3 of 3 each), and so it did if part
+  of the body had arrived. So SeaweedFS evaluates a condition when it commits, and a repair now has `If-Match` with the damaged object's ETag.
+- An empty object could also be a cluster's newest checkpoint, a revocation record or a membership marker. The S3 client therefore omits empty objects from listings,
+  and replaces one when a conditional put needs its name. That replaced the special cases of holds and of a restore's copies, which deleted and then created.
+  The cost is that no sweep deletes an empty object. Repairing under a second name needs no `If-Match`, but every reader would have to search for it.
 
 ## Expiry
 

@@ -68,9 +68,6 @@ impl Repository {
                     return Ok(hold.point);
                 }
                 self.release_hold(cluster_id).await?;
-            } else if self.read_hold(cluster_id).await?.is_none() {
-                // An interrupted put has left an empty object.
-                self.release_hold(cluster_id).await?;
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Adds, finds and deletes restore points, with any number of writers.
 //!
-//! A point is a *claim*, `points/SEQUENCE-ID`, which holds its record, and an empty marker beside it. A
+//! A point is a *claim*, `points/SEQUENCE-ID`, which holds its record, and a marker beside it. A
 //! writer stores its claim, then lists, and then stores the marker. It gives up if the listing has another
 //! claim with that sequence or a higher one, or a newer point than the one that it continues.
 //!
@@ -16,6 +16,8 @@ use lazypage_core::{Result, bail};
 use crate::{Repository, RestorePoint, repository::READS_IN_FLIGHT};
 
 const MARKER_SUFFIX: &str = ".complete";
+/// Listings of S3 omit empty objects.
+const MARKER_CONTENT: &[u8] = &[1];
 
 impl RestorePoint {
     pub(crate) fn get_path(&self) -> String {
@@ -112,7 +114,7 @@ impl Repository {
         {
             return Ok(false);
         }
-        self.create_unique(&format!("{path}{MARKER_SUFFIX}"), Default::default()).await?;
+        self.create_unique(&format!("{path}{MARKER_SUFFIX}"), MARKER_CONTENT.into()).await?;
         // An expiry may have voided the claim. It then follows a point with later captures.
         Ok(true)
     }

@@ -13,7 +13,9 @@ use lazypage_core::{
 };
 use lazypage_layers::{StoredObject, create_object};
 use lazypage_shard::CaptureSummary;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, path::Path,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -192,17 +194,25 @@ impl Repository {
         objects.try_collect().await.map_err(convert_storage_error)
     }
 
+    /// Stores `content`, unless the backup has a copy of `object` with the right length.
     pub(crate) async fn write_object(&self, object: StoredObject, content: Bytes) -> Result<()> {
         let (path, payload) = (get_object_path(object).into(), PutPayload::from(content));
-        let result = match self.store.put_opts(&path, payload.clone(), PutMode::Create.into()).await
-        {
-            Err(object_store::Error::AlreadyExists { .. }) => match self.store.head(&path).await {
-                Ok(meta) if meta.size != object.length => {
-                    self.store.put(&path, payload).await.map(drop)
-                }
-                result => result.map(drop),
-            },
-            result => result.map(drop),
+        let put_object = async |mode: PutMode| {
+            self.store.put_opts(&path, payload.clone(), mode.into()).await.map(drop)
+        };
+        match put_object(PutMode::Create).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {}
+            result => return result.map_err(convert_storage_error),
+        }
+        let ObjectMeta { size, e_tag, version, .. } =
+            self.store.head(&path).await.map_err(convert_storage_error)?;
+        if size == object.length {
+            return Ok(());
+        }
+        let result = match put_object(PutMode::Update(UpdateVersion { e_tag, version })).await {
+            // A directory has no conditional update. Its put renames a complete file.
+            Err(object_store::Error::NotImplemented { .. }) => put_object(PutMode::Overwrite).await,
+            result => result,
         };
         result.map_err(convert_storage_error)
     }
@@ -225,4 +235,52 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 
 pub(crate) fn convert_join_error(cause: tokio::task::JoinError) -> Error {
     error!(Internal, "a task of the backup failed: {cause}")
+}
+
+#[cfg(test)]
+mod tests {
+    use lazypage_layers::ObjectId;
+    use lazypage_store::testing::{S3Fault, S3Mock};
+
+    use super::*;
+
+    const CONTENT: Bytes = Bytes::from_static(b"content");
+
+    fn build_object() -> StoredObject {
+        StoredObject::from_content(ObjectId { shard: 0, term: 1, sequence: 2 }, &CONTENT)
+    }
+
+    async fn assert_object_is_intact(repository: &Repository, stored_content: Option<&str>) {
+        let object = build_object();
+        let listed_objects = repository.list_objects(None).await.unwrap();
+        assert_eq!(listed_objects, [object].into(), "stored_content {stored_content:?}");
+        assert_eq!(repository.read_object(object, 0..object.length).await, Ok(Some(CONTENT)));
+    }
+
+    #[tokio::test]
+    async fn interrupted_put_does_not_replace_the_copy_of_another_writer() {
+        for stored_content in [None, Some(""), Some("cont")] {
+            let (mock, object) = (S3Mock::start(), build_object());
+            let repository =
+                Repository::open(&BackupLocation::S3(mock.get_config().into())).unwrap();
+            let key = format!("prefix/{}", get_object_path(object));
+            mock.lock_state().objects.extend(stored_content.map(|content| (key, content.into())));
+            mock.set_fault(Some(S3Fault::InterruptOnePut));
+            repository.write_object(object, CONTENT).await.unwrap_err();
+
+            repository.write_object(object, CONTENT).await.unwrap();
+            mock.lock_state().close_interrupted_put();
+            assert_object_is_intact(&repository, stored_content).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn truncated_file_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let repository =
+            Repository::open(&BackupLocation::Directory(directory.path().into())).unwrap();
+        repository.write_object(build_object(), "cont".into()).await.unwrap();
+        repository.write_object(build_object(), CONTENT).await.unwrap();
+        assert_object_is_intact(&repository, Some("cont")).await;
+    }
 }

@@ -1,7 +1,11 @@
 //! The S3 client: credentials, retries, and the differences between compatible servers.
+//!
+//! SeaweedFS stores an empty object if the connection ends between the headers and the body of a put.
+//! lazypage stores no empty objects, so listings omit them, and a conditional put replaces them.
 
 use std::error::Error as _;
 use std::fmt;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +20,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientOptions, CopyOptions, Error, GetOptions, GetResult, ListResult,
     MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions,
-    PutOptions, PutPayload, PutResult, Result, RetryConfig,
+    PutOptions, PutPayload, PutResult, Result, RetryConfig, UpdateVersion,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -183,26 +187,15 @@ fn is_reply_lost(error: &Error) -> bool {
         .is_some_and(|it| matches!(it.kind(), HttpErrorKind::Timeout | HttpErrorKind::Interrupted))
 }
 
-#[async_trait]
-impl ObjectStore for Bucket {
+impl Bucket {
     /// The library does not repeat a conditional put whose reply is lost. This does, so the caller
     /// may get `AlreadyExists` for its own object.
-    async fn put_opts(
+    async fn put_with_retries(
         &self,
         path: &Path,
         payload: PutPayload,
-        mut options: PutOptions,
+        options: PutOptions,
     ) -> Result<PutResult> {
-        if self.config.disable_conditional_put && options.mode == PutMode::Create {
-            match self.head(path).await {
-                Err(Error::NotFound { .. }) => options.mode = PutMode::Overwrite,
-                Err(error) => return Err(error),
-                Ok(_) => {
-                    let source = "the object was found before the put".into();
-                    return Err(Error::AlreadyExists { path: path.to_string(), source });
-                }
-            }
-        }
         let deadline = Instant::now() + self.config.get_retry_timeout();
         loop {
             match self.client.put_opts(path, payload.clone(), options.clone()).await {
@@ -211,6 +204,42 @@ impl ObjectStore for Bucket {
                 }
                 result => return result.map_err(convert_missing_bucket),
             }
+        }
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
+        if self.config.disable_conditional_put && options.mode == PutMode::Create {
+            match self.head(path).await {
+                Err(Error::NotFound { .. }) | Ok(ObjectMeta { size: 0, .. }) => {
+                    options.mode = PutMode::Overwrite
+                }
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    let source = "the object was found before the put".into();
+                    return Err(Error::AlreadyExists { path: path.to_string(), source });
+                }
+            }
+        }
+        let conflict = match self.put_with_retries(path, payload.clone(), options.clone()).await {
+            Err(error @ Error::AlreadyExists { .. }) => error,
+            result => return result,
+        };
+        let Ok(ObjectMeta { size: 0, e_tag, version, .. }) = self.head(path).await else {
+            return Err(conflict);
+        };
+        // If this put is interrupted too, its condition protects the content of another writer.
+        options.mode = PutMode::Update(UpdateVersion { e_tag, version });
+        match self.put_with_retries(path, payload, options).await {
+            Err(Error::Precondition { .. }) => Err(conflict),
+            result => result,
         }
     }
 
@@ -226,7 +255,7 @@ impl ObjectStore for Bucket {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.client.list(prefix)
+        self.client.list(prefix).try_filter(|meta| ready(meta.size > 0)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 pub use seaweedfs::SeaweedServer;
 use tokio::sync::oneshot;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::S3Config;
 
@@ -37,6 +38,9 @@ pub enum S3Fault {
     NoConditionalPut,
     /// The next request takes effect, and gets no reply.
     LoseOneReply,
+    /// The next put whose conditions hold gets 403, and stays open until
+    /// [`S3State::close_interrupted_put`].
+    InterruptOnePut,
     /// The next requests get 503 `SlowDown`.
     Throttle {
         /// How many.
@@ -56,6 +60,7 @@ pub struct S3State {
     /// A put gets 403 if its key ends with one of these.
     pub refused_put_keys: Vec<String>,
     fault: Option<S3Fault>,
+    interrupted_put: Option<Request>,
 }
 
 /// Serves on a thread of its own until it is dropped.
@@ -133,6 +138,7 @@ async fn handle_request(
             .get("list-type")
             .map(|_| query.get("prefix").cloned().unwrap_or_default()),
         is_conditional: headers.contains_key("if-none-match"),
+        expected_etag: get_header("if-match"),
         range: get_header("range"),
         body,
     };
@@ -156,11 +162,13 @@ fn answer_metadata_request(path: &str) -> Response {
         .into_response()
 }
 
+#[derive(Clone)]
 struct Request {
     method: Method,
     key: String,
     list_prefix: Option<String>,
     is_conditional: bool,
+    expected_etag: Option<String>,
     range: Option<String>,
     body: Bytes,
 }
@@ -169,10 +177,36 @@ fn create_error_response(status: StatusCode, code: &str) -> Response {
     (status, format!("<Error><Code>{code}</Code></Error>")).into_response()
 }
 
+fn format_etag(content: &[u8]) -> String {
+    format!("\"{:x}\"", xxh3_64(content))
+}
+
 impl S3State {
+    /// Ends the put of [`S3Fault::InterruptOnePut`] without its body. Like SeaweedFS, the mock stores
+    /// an empty object if the conditions of that put hold now.
+    pub fn close_interrupted_put(&mut self) {
+        let request = self.interrupted_put.take().expect("no put was interrupted");
+        self.answer_request(Request { body: Bytes::new(), ..request });
+    }
+
+    fn is_precondition_met(&self, request: &Request) -> bool {
+        let content = self.objects.get(&request.key);
+        match &request.expected_etag {
+            Some(etag) => content.is_some_and(|content| format_etag(content) == *etag),
+            None => !request.is_conditional || content.is_none(),
+        }
+    }
+
     fn inject_fault(&mut self, request: &Request) -> Option<Response> {
         let is_put = request.method == Method::PUT;
         if is_put && self.refused_put_keys.iter().any(|key| request.key.ends_with(key)) {
+            return Some(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
+        }
+        if is_put
+            && self.fault == Some(S3Fault::InterruptOnePut)
+            && self.is_precondition_met(request)
+        {
+            (self.fault, self.interrupted_put) = (None, Some(request.clone()));
             return Some(create_error_response(StatusCode::FORBIDDEN, "AccessDenied"));
         }
         let (status, code) = match self.fault.as_mut()? {
@@ -192,19 +226,24 @@ impl S3State {
     }
 
     fn answer_request(&mut self, request: Request) -> Response {
-        let Request { method, key, list_prefix, is_conditional, range, body } = request;
+        let is_precondition_met = self.is_precondition_met(&request);
+        let Request { method, key, list_prefix, range, body, .. } = request;
         match (method, self.objects.get(&key), list_prefix) {
             (Method::GET, _, Some(prefix)) => self.list_objects(&prefix).into_response(),
-            (Method::GET | Method::HEAD, Some(content), _) => read_range(content, range.as_deref()),
+            (Method::GET | Method::HEAD, Some(content), _) => {
+                ([("etag", format_etag(content))], read_range(content, range.as_deref()))
+                    .into_response()
+            }
             (Method::GET | Method::HEAD, None, _) => {
                 create_error_response(StatusCode::NOT_FOUND, "NoSuchKey")
             }
-            (Method::PUT, Some(_), _) if is_conditional => {
+            (Method::PUT, ..) if !is_precondition_met => {
                 create_error_response(StatusCode::PRECONDITION_FAILED, "PreconditionFailed")
             }
             (Method::PUT, ..) => {
+                let etag = format_etag(&body);
                 self.objects.insert(key, body);
-                [("etag", "\"0\"")].into_response()
+                [("etag", etag)].into_response()
             }
             (Method::DELETE, ..) => {
                 self.objects.remove(&key);

@@ -13,7 +13,6 @@ use std::{
 use futures::{StreamExt, stream};
 use lazypage_core::{Digest, Result, UploadPriority, bail, error};
 use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
-use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
 use crate::{
@@ -92,8 +91,7 @@ impl Shard {
         Ok(lengths)
     }
 
-    /// Returns the referenced objects that the shard's own storage lacks. Some servers store an empty
-    /// object if the writer dies during its put, so the length counts too.
+    /// Returns the referenced objects that the shard's own storage lacks, or has with another length.
     async fn list_uncopied_objects(&self) -> Result<BTreeSet<StoredObject>> {
         let mut objects = self.collect_referenced_objects();
         let lengths = list_layer_objects(&*self.object_store, self.id).await?;
@@ -157,11 +155,7 @@ impl Shard {
             bail!(Corrupt, "the backup lacks object {}", object.id);
         };
         object.verify_content(&content)?;
-        let (store, path) = (&*self.object_store, object.id.to_path());
-        if store.head(&path).await.is_ok_and(|meta| meta.size != object.length) {
-            store.delete(&path).await.map_err(convert_storage_error)?;
-        }
-        create_object(store, &path, content, UploadPriority::Low)
+        create_object(&*self.object_store, &object.id.to_path(), content, UploadPriority::Low)
             .await
             .map_err(convert_storage_error)
     }

@@ -56,6 +56,23 @@ async fn no_put_overwrites_and_deletion_needs_no_bulk_request() {
 }
 
 #[tokio::test]
+async fn the_empty_object_of_an_interrupted_put_is_not_listed_and_is_replaced() {
+    for disable_conditional_put in [false, true] {
+        let mock = S3Mock::start();
+        let client = open_client(&S3Config { disable_conditional_put, ..mock.get_config() });
+        mock.set_fault(Some(S3Fault::InterruptOnePut));
+        create_object(&*client, "first").await.unwrap_err();
+        mock.lock_state().close_interrupted_put();
+        assert_eq!(mock.lock_state().objects["prefix/object"], "");
+        assert_eq!(client.list(None).count().await, 0);
+
+        create_object(&*client, "second").await.unwrap();
+        assert_eq!(mock.lock_state().objects["prefix/object"], "second");
+        assert_eq!(client.list(None).count().await, 1);
+    }
+}
+
+#[tokio::test]
 async fn a_session_token_comes_from_the_file_or_from_the_credential_chain() {
     let mock = S3Mock::start();
     let config = S3Config { session_token: Some("configured".into()), ..mock.get_config() };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazypage_store::testing::SeaweedServer;
 use lazypage_store::{ObjectStorageConfig, S3Config, open_object_storage};
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutMode};
 
 use crate::conformance::run_conformance_suite;
 use crate::proxy::Proxy;
@@ -32,6 +32,13 @@ async fn seaweedfs_conforms() {
     let default_storage =
         open_bucket(S3Config { timeout: Duration::from_secs(30), ..config.clone() }).unwrap();
     run_conformance_suite(&*default_storage, &*storage, std::slice::from_ref(&proxy)).await;
+
+    // An interrupted put leaves an empty object.
+    let path = "interrupted/object".into();
+    default_storage.put(&path, "".into()).await.unwrap();
+    assert_eq!(list_paths(&*default_storage, "interrupted").await.unwrap(), []);
+    default_storage.put_opts(&path, "content".into(), PutMode::Create.into()).await.unwrap();
+    assert_eq!(default_storage.get_range(&path, 0..100).await.unwrap(), "content");
 
     *proxy.throttle_count.lock() = 3;
     put_objects(&*storage, 0..1).await;
