@@ -27,7 +27,7 @@ use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus, StoreTuning};
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
 /// The stores that a process contacts in each interval, or for a refresh, whatever their number.
 const GOSSIP_FANOUT: usize = 4;
-const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that is connected but does not answer has a stuck disk; a dead one fails sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// For this long, a store that has lost a hedged read is asked last.

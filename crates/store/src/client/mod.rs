@@ -6,6 +6,7 @@ mod write;
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use itertools::Itertools;
@@ -18,8 +19,12 @@ use tokio::sync::Semaphore;
 pub use self::read::AbsenceRule;
 use crate::membership::{Member, Membership};
 use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, count_domains};
-use crate::topology::Topology;
+use crate::topology::{GOSSIP_TIMEOUT, Topology};
 use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus};
+
+/// How long a listing of the stores waits for the first reply of any store.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Implements [`object_store::ObjectStore`] on a set of stores, and administers that set.
 ///
@@ -116,9 +121,22 @@ impl StoreClient {
         self.list_stores().await.map(|_| self.topology.get_state(name))
     }
 
+    /// Repeats a refresh that has timed out, as on an overloaded machine. Refused connections fail at once.
+    async fn refresh_with_retries(&self) -> Result<()> {
+        let start_time = Instant::now();
+        loop {
+            let result = self.topology.refresh_membership().await;
+            if result.is_ok() || !(GOSSIP_TIMEOUT..REFRESH_TIMEOUT).contains(&start_time.elapsed())
+            {
+                return result;
+            }
+            tokio::time::sleep(REFRESH_RETRY_DELAY).await;
+        }
+    }
+
     /// Asks every store for its status.
     pub async fn list_stores(&self) -> Result<Vec<StoreReport>> {
-        self.topology.refresh_membership().await?;
+        self.refresh_with_retries().await?;
         // Each store first learns the recorded states, so that its status refers to them.
         let mut changes = self.topology.get_membership();
         changes.members.retain(|_, member| member.version > 0);

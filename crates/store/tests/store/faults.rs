@@ -65,6 +65,21 @@ async fn two_names_for_one_store_do_not_make_two_copies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stores_are_listed_if_all_answer_after_the_gossip_timeout() {
+    let cluster = TestCluster::start(3).await;
+    let set_paused = |is_paused| {
+        cluster.stores.iter().for_each(|store| _ = store.proxy.is_paused.send_replace(is_paused))
+    };
+    set_paused(true);
+    let resume_stores = async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        set_paused(false);
+    };
+    let (reports, ()) = tokio::join!(cluster.client.list_stores(), resume_stores);
+    assert_eq!(reports.unwrap().len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn object_is_immutable() {
     let cluster = TestCluster::start(5).await;
     put_objects(&cluster.client, 0..1).await;
