@@ -24,6 +24,12 @@ fn list_workers(volume: &Volume) -> Vec<i32> {
     list_children(volume, "sql-worker\0")
 }
 
+/// Returns the field `utime` of proc(5), in units of 10 ms.
+fn read_user_ticks(pid: i32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    status.rsplit_once(')')?.1.split_whitespace().nth(11)?.parse().ok()
+}
+
 fn send_signal(pid: i32, signal: i32) {
     // SAFETY: the call takes only integers.
     assert_eq!(unsafe { libc::kill(pid, signal) }, 0);
@@ -176,8 +182,11 @@ fn killed_worker_leaves_its_write_undecided() {
     let connection = Connection::open(&volume);
     let call =
         connection.start_call(create_write(&format!("{ENDLESS_SERIES} SELECT max(i) FROM n")));
-    wait_until("a worker runs", || !list_workers(&volume).is_empty());
-    send_signal(list_workers(&volume)[0], libc::SIGKILL);
+    // The node replaces a worker that dies before it has received its script.
+    let find_busy_worker =
+        || list_workers(&volume).into_iter().find(|pid| read_user_ticks(*pid) >= Some(10));
+    wait_until("a worker runs the script", || find_busy_worker().is_some());
+    send_signal(find_busy_worker().unwrap(), libc::SIGKILL);
     assert_eq!(wait_for_outcome(call).unwrap_err().kind, ErrorKind::Unavailable);
 }
 
