@@ -15,4 +15,4 @@ still reaches the default timeout first.
 **Uploads, in release 0.4.0.** Since K347, a node reports an upload's progress every 250 ms. The allowance for 64 kbit/s is
 therefore deleted, and an upload of any size leaves a silent connection after 10 s.
 
-**Tests.** `transport/https_download_lacks_failover`, `bulk_https_upload_leaves_a_silent_connection` and `only_a_silent_connection_times_out`.
+**Tests.** `transport/https_download_lacks_failover`, `transport/https_upload_lacks_failover`, `bulk_https_upload_leaves_a_silent_connection` and `only_a_silent_connection_times_out`.
