@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -63,7 +63,6 @@ impl SyncRecordFile {
         if !metadata.is_dir() || metadata.uid() != user_id || metadata.mode() & 0o022 != 0 {
             return Err(io::Error::other(format!("other users can write {}", directory.display())));
         }
-        delete_old_records(&directory)?;
         let boot_id = fs::read_to_string(BOOT_ID_PATH)?;
         let name = format!("{}-{}-{}", boot_id.trim(), log_metadata.dev(), log_metadata.ino());
         let mut options = File::options();
@@ -71,6 +70,7 @@ impl SyncRecordFile {
         let file = Self(options.open(directory.join(name))?);
         // This allocates the file's page, so that later writes succeed when the file system is full.
         file.write_record(file.read_record().unwrap_or_default())?;
+        delete_old_records(&directory, file.0.metadata()?.modified()?)?;
         Ok(file)
     }
 
@@ -85,14 +85,37 @@ impl SyncRecordFile {
 }
 
 /// Frees the records of deleted logs. A log without its record only needs a full recovery.
-#[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
-fn delete_old_records(directory: &Path) -> io::Result<()> {
+///
+/// `now` is a file's modification time too. The clock of a process can differ from that of the file
+/// system, and a running node does not create its deleted record again.
+fn delete_old_records(directory: &Path, now: SystemTime) -> io::Result<()> {
     for entry in fs::read_dir(directory)?.flatten() {
         let write_time = entry.metadata().and_then(|metadata| metadata.modified());
-        if write_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_RECORD_AGE)) {
+        if write_time
+            .is_ok_and(|time| now.duration_since(time).is_ok_and(|age| age > MAX_RECORD_AGE))
+        {
             // Another node of this machine may have deleted it.
             let _ = fs::remove_file(entry.path());
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn age_of_a_record_does_not_depend_on_the_process_clock() {
+        let (directory, now) =
+            (tempfile::tempdir().unwrap(), SystemTime::UNIX_EPOCH + 9 * MAX_RECORD_AGE);
+        let records = [("old", now - 2 * MAX_RECORD_AGE, false), ("current", now, true)];
+        for (name, write_time, _) in records {
+            File::create(directory.path().join(name)).unwrap().set_modified(write_time).unwrap();
+        }
+        delete_old_records(directory.path(), now).unwrap();
+        for (name, _, is_kept) in records {
+            assert_eq!(directory.path().join(name).exists(), is_kept, "record {name}");
+        }
+    }
 }

@@ -78,6 +78,10 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
     let last_records = &sync_records[sync_records.len().saturating_sub(2)..];
     if !disk.read_sync_record().is_some_and(|record| last_records.contains(&record)) {
         replay.groups.values_mut().for_each(|log| log.state.recovered_incarnation = 0);
+        if !replay.groups.is_empty() {
+            let reason = "the log has no matching sync record, as after a reboot";
+            tracing::info!(node_id, "{reason}; its recovery needs all voters");
+        }
     }
     Ok(replay)
 }
