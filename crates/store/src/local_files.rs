@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::object_file::{
-    MAX_HEADER_BYTES, decode_header, get_object_path, read_header_bytes, read_verified,
-    read_verified_with,
+    BLOCK_BYTES, MAX_HEADER_BYTES, decode_header, get_object_path, read_header_bytes,
+    read_verified_into, read_verified_with,
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, DirectoryId, ObjectInfo};
@@ -30,6 +30,9 @@ use crate::protocol::{ByteRange, DirectoryId, ObjectInfo};
 const MAX_OPEN_FILE_COUNT: usize = 128;
 /// Each read that may wait for the disk has a thread.
 const MAX_CONCURRENT_READS: usize = 16;
+/// The calling thread allocates the buffer of a read up to this size. The allocator would otherwise keep
+/// about 10 MB of freed buffers for each blocking thread (journal/decisions/ageing.md).
+const MAX_CALLER_BUFFER_BYTES: u64 = 512 << 10;
 /// The misses of the page cache that may occur before the disk has answered another read.
 const MAX_UNANSWERED_MISS_COUNT: u32 = 48;
 /// After a longer read, the files are not read for `PAUSE_FACTOR` times its duration.
@@ -107,10 +110,16 @@ impl LocalFiles {
     pub async fn read_object(&self, key: &str, range: ByteRange) -> Option<(ObjectInfo, Bytes)> {
         let permit = self.read_permits.clone().acquire_owned().await.ok()?;
         let (path, key) = (get_object_path(&self.directory, key), key.to_owned());
+        let byte_count = range.resolve_range(crate::MAX_OBJECT_BYTES as u64).count() as u64;
+        let buffer = Vec::with_capacity(match byte_count {
+            ..=MAX_CALLER_BUFFER_BYTES => (byte_count + 2 * BLOCK_BYTES) as usize,
+            _ => 0,
+        });
         let read_file = move || {
             let file = File::open(path).ok()?;
             let info = parse_header(&read_header_bytes(&file, MAX_HEADER_BYTES).ok()?, &key)?;
-            let content = read_verified(&file, &info, range.resolve_range(info.size)).ok()?;
+            let content =
+                read_verified_into(buffer, &file, &info, range.resolve_range(info.size)).ok()?;
             Some((info, content))
         };
         let health = self.health.clone();

@@ -5,6 +5,7 @@
 //! seeded with the put id and the block index, so a block of another file or offset is detected.
 //! Integers are little-endian.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -107,7 +108,23 @@ pub(crate) fn verify_header(file: &File, info: &ObjectInfo) -> Result<()> {
 
 /// Returns `range` of the content, which must be within its size, after verifying its blocks.
 pub(crate) fn read_verified(file: &File, info: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
-    read_verified_with(|range| read_exact(file, range), info, range)
+    read_verified_into(Vec::new(), file, info, range)
+}
+
+/// Like [`read_verified`], but reads the content into `buffer`. That needs no allocation if its capacity
+/// exceeds the length of `range` by two blocks.
+pub(crate) fn read_verified_into(
+    buffer: Vec<u8>,
+    file: &File,
+    info: &ObjectInfo,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    let (buffer, content_offset) = (Cell::new(buffer), get_content_offset(info));
+    let read_file = |range: Range<u64>| match range.start < content_offset {
+        true => read_exact(file, range),
+        false => read_exact_into(buffer.take(), file, range),
+    };
+    read_verified_with(read_file, info, range)
 }
 
 /// Like [`read_verified`], with `read_file` returning each range of the file.
@@ -139,7 +156,11 @@ pub(crate) fn read_verified_with(
 }
 
 fn read_exact(file: &File, range: Range<u64>) -> Result<Vec<u8>> {
-    let mut buffer = vec![0; (range.end - range.start) as usize];
+    read_exact_into(Vec::new(), file, range)
+}
+
+fn read_exact_into(mut buffer: Vec<u8>, file: &File, range: Range<u64>) -> Result<Vec<u8>> {
+    buffer.resize((range.end - range.start) as usize, 0);
     file.read_exact_at(&mut buffer, range.start).map_err(|cause| {
         error!(Corrupt, "cannot read bytes {range:?} of an object file: {cause}")
     })?;
@@ -172,6 +193,11 @@ mod tests {
             let mut file = tempfile::tempfile().unwrap();
             file.write_all(&bytes).unwrap();
             prop_assert_eq!(&read_verified(&file, &info, range.clone()), &expected);
+            let buffer = vec![mask; bounds[1] - bounds[0] + 2 * BLOCK_BYTES as usize];
+            let addresses = buffer.as_ptr_range();
+            let actual = read_verified_into(buffer, &file, &info, range.clone());
+            prop_assert_eq!(&actual, &expected);
+            prop_assert!(range.is_empty() || addresses.contains(&actual.unwrap().as_ptr()));
 
             *position.get_mut(&mut bytes) ^= mask;
             file.write_all_at(&bytes, 0).unwrap();

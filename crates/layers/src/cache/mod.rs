@@ -41,6 +41,8 @@ const MAX_REQUEST_BYTES: u64 = 2 << 20;
 const MAX_LOCAL_BYTES: u64 = 256 << 10;
 /// The limit on the neighbouring blocks that one read adds. Those of scattered pages are rarely used.
 const MAX_NEIGHBOUR_BYTES: u64 = 2 << 20;
+/// Each read of the disk tier has a blocking thread, and each thread keeps a heap of its own.
+const MAX_CONCURRENT_DISK_READS: usize = 16;
 /// Read-ahead is skipped while this many bytes are being fetched.
 const READ_AHEAD_PENDING_BYTES: u64 = 128 << 20;
 
@@ -111,6 +113,7 @@ pub(crate) struct BlockCache {
     pub disk: Option<DiskCache>,
     pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
     request_permits: Semaphore,
+    disk_read_permits: Semaphore,
     statistics: Mutex<StorageStatistics>,
 }
 
@@ -148,6 +151,7 @@ impl BlockCache {
             disk,
             pending: Mutex::default(),
             request_permits: Semaphore::new(options.max_concurrent_requests.max(1)),
+            disk_read_permits: Semaphore::new(MAX_CONCURRENT_DISK_READS),
             statistics: Mutex::default(),
             options,
         })
@@ -492,6 +496,7 @@ impl BlockCache {
 
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     async fn read_run_from_disk(self: &Arc<Self>, run: &BlockRun) -> Option<Arc<[Bytes]>> {
+        let _permit = self.disk_read_permits.acquire().await.ok()?;
         let (cache, keys) = (self.clone(), run.iter_keys());
         let read_blocks = move || {
             let disk = cache.disk.as_ref()?;
