@@ -294,6 +294,11 @@ impl GroupHandle {
         self.replica.settings.lock().preferred_leader = node_id;
     }
 
+    /// Sets the number of nodes in the cluster, which selects the standby. See [`crate::rank_leaders`].
+    pub fn set_cluster_node_count(&self, node_count: usize) {
+        self.replica.settings.lock().cluster_node_count = node_count;
+    }
+
     /// Keeps this replica from transferring leadership to the preferred leader for `duration`.
     /// A shutdown or a membership change still transfers it.
     pub fn postpone_balancing(&self, duration: Duration) {

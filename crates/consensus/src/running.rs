@@ -313,7 +313,7 @@ impl RunningReplica {
     }
 
     /// Offers leadership to the voters that rank above this node, or to any if this node is about to stop.
-    /// A busy group waits while such a voter warms up.
+    /// A busy group waits while a member that ranks above this node warms up, so that it moves only once.
     fn balance_leadership(&mut self, context: &Context) {
         let applied_end = self.get_applied_end();
         let is_busy = applied_end
@@ -323,7 +323,7 @@ impl RunningReplica {
         let is_candidate = |target: &NodeId| {
             context.is_releasing_leadership || (is_settled && *target != context.node_id)
         };
-        for target in self.shared.rank_voters().into_iter().take_while(is_candidate) {
+        for target in self.shared.rank_members().into_iter().take_while(is_candidate) {
             if is_busy && !context.is_releasing_leadership && self.raft.is_warming_up(target) {
                 return;
             }

@@ -19,6 +19,8 @@ use crate::{GroupId, GroupStatus, HostConfig, NodeId};
 pub(crate) struct Settings {
     pub seed_nodes: BTreeSet<NodeId>,
     pub preferred_leader: Option<NodeId>,
+    /// See [`rank_leaders`].
+    pub cluster_node_count: usize,
     /// Before this time, leadership is not transferred to the preferred leader.
     pub balancing_resumes_at: Option<Instant>,
     /// The nodes that an operator has declared lost, and when that declaration expires.
@@ -64,14 +66,19 @@ impl SharedReplica {
         }
     }
 
-    /// Returns the voters in the order of preference for leadership.
-    pub fn rank_voters(&self) -> Vec<NodeId> {
-        let preferred = self.settings.lock().preferred_leader;
+    /// Returns the voters and learners in the order of preference for leadership.
+    pub fn rank_members(&self) -> Vec<NodeId> {
+        let Settings { preferred_leader, cluster_node_count, .. } = *self.settings.lock();
         let membership = &self.status.borrow().membership;
-        // The order of the others stays the same when an absent voter is demoted.
         let members = &membership.voters | &membership.learners;
-        let mut ranking = rank_leaders(self.group_id, &members, preferred);
-        ranking.retain(|node_id| membership.voters.contains(node_id));
+        rank_leaders(self.group_id, &members, preferred_leader, cluster_node_count)
+    }
+
+    /// Returns the voters in that order, which stays the same when an absent voter is demoted.
+    pub fn rank_voters(&self) -> Vec<NodeId> {
+        let mut ranking = self.rank_members();
+        let voters = &self.status.borrow().membership.voters;
+        ranking.retain(|node_id| voters.contains(node_id));
         ranking
     }
 
@@ -82,10 +89,13 @@ impl SharedReplica {
 
 /// Returns `members` in the order in which they should lead a group. The first that is up to date
 /// gets the leadership, so a client can know in advance who succeeds an absent leader.
+///
+/// The ids of the groups that one node leads are `cluster_node_count` apart, so their standbys alternate.
 pub fn rank_leaders(
     group_id: GroupId,
     members: &BTreeSet<NodeId>,
     preferred: Option<NodeId>,
+    cluster_node_count: usize,
 ) -> Vec<NodeId> {
     let mut ranking = Vec::from_iter(members.iter().copied());
     let (group_id, member_count) = (group_id as usize, ranking.len().max(1));
@@ -93,7 +103,8 @@ pub fn rank_leaders(
     ranking.rotate_left(preferred_index.unwrap_or(group_id % member_count));
     // The groups of an absent node are spread over the other members.
     if let [_, others @ ..] = &mut ranking[..] {
-        others.rotate_left(group_id / member_count % others.len().max(1));
+        let stride = member_count.max(cluster_node_count);
+        others.rotate_left(group_id / stride % others.len().max(1));
     }
     ranking
 }

@@ -139,9 +139,7 @@ impl Topology {
 
     /// Returns the node that leads a shard while `leader_id` is down.
     pub fn find_standby(&self, shard_id: GroupId, leader_id: NodeId) -> Option<NodeAddress> {
-        let topology = self.directory.get_topology();
-        self.directory
-            .get_address(topology.groups.get(&shard_id)?.find_standby(shard_id, leader_id)?)
+        self.directory.get_address(self.directory.get_topology().find_standby(shard_id, leader_id)?)
     }
 
     /// Notes that `node_id` served a request of the shard.

@@ -115,6 +115,7 @@ impl Agent {
         }
         for (group_id, group) in &*replicas {
             group.set_seed_nodes(list_seed_nodes(*group_id));
+            group.set_cluster_node_count(topology.nodes.len());
             group.set_preferred_leader(
                 topology.groups.get(group_id).and_then(|it| it.get_preferred_leader()),
             );

@@ -111,12 +111,16 @@ fn forget_removed_nodes(topology: &mut Topology) {
 /// choices it takes the one that moves the fewest replicas, and then the standby, which leads already.
 fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
     let mut counts: BTreeMap<NodeId, usize> = ring.keys().map(|node_id| (*node_id, 0)).collect();
-    let find_standby = |(id, it): (&GroupId, &Assignment)| it.find_standby(*id, it.default_leader?);
+    let find_standby =
+        |(id, it): (&GroupId, &Assignment)| topology.find_standby(*id, it.default_leader?);
     let standbys = Vec::from_iter(topology.groups.range(..METADATA_GROUP_ID).map(find_standby));
     let mut shards =
         Vec::from_iter(topology.groups.range_mut(..METADATA_GROUP_ID).map(|(_, it)| it));
-    let count_kept_replicas =
-        |shard: &Assignment, leader: &NodeId| shard.replicas.intersection(&ring[leader]).count();
+    let count_kept_replicas = |shard: &Assignment, leader: &NodeId| match &ring[leader] {
+        // While a zone is down, no shard moves to its position on the ring.
+        hosts if hosts.len() < REPLICA_COUNT => usize::from(shard.replicas.contains(leader)),
+        hosts => shard.replicas.intersection(hosts).count(),
+    };
     for shard in &mut shards {
         shard.default_leader.take_if(|id| counts.get_mut(id).map(|count| *count += 1).is_none());
     }
@@ -134,10 +138,15 @@ fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
     while let Some((&target, &lowest)) = counts.iter().min_by_key(|(_, count)| **count) {
         let get_leader_count =
             |shard: &Assignment| shard.default_leader.map_or(0, |id| counts[&id]);
-        let movable = shards.iter_mut().filter(|shard| get_leader_count(shard) > lowest + 1);
-        let shard =
-            movable.max_by_key(|it| (get_leader_count(it), count_kept_replicas(it, &target)));
-        let Some(source) = shard.and_then(|shard| shard.default_leader.replace(target)) else {
+        let target_index = counts.range(..target).count();
+        let indexed_shards = shards.iter_mut().enumerate();
+        let movable = indexed_shards.filter(|(_, shard)| get_leader_count(shard) > lowest + 1);
+        // A returning node gets back its shards of a new cluster, which sleeping devices still send to it.
+        let shard = movable.max_by_key(|(index, it)| {
+            let is_initial = index % counts.len() == target_index;
+            (get_leader_count(it), count_kept_replicas(it, &target), is_initial)
+        });
+        let Some(source) = shard.and_then(|(_, shard)| shard.default_leader.replace(target)) else {
             return;
         };
         counts.entry(source).and_modify(|count| *count -= 1);

@@ -91,12 +91,6 @@ impl Assignment {
         self.temporary_leader.or(self.default_leader).filter(|id| self.replicas.contains(id))
     }
 
-    /// Returns the replica of `group_id` that leads while `leader` is absent.
-    pub fn find_standby(&self, group_id: GroupId, leader: NodeId) -> Option<NodeId> {
-        let ranking = rank_leaders(group_id, &self.replicas, self.get_preferred_leader());
-        ranking.into_iter().find(|node_id| *node_id != leader)
-    }
-
     /// Lists the nodes that hold a replica, the most likely leader first.
     pub fn list_hosts(&self) -> Vec<NodeId> {
         let others = self.replicas.iter().chain(&self.leaving).copied();
@@ -173,6 +167,14 @@ fn check_text_length(text: &str) -> Result<(), Error> {
 }
 
 impl Topology {
+    /// Returns the replica of `group_id` that leads while `leader` is absent.
+    pub fn find_standby(&self, group_id: GroupId, leader: NodeId) -> Option<NodeId> {
+        let assignment = self.groups.get(&group_id)?;
+        let preferred = assignment.get_preferred_leader();
+        let ranking = rank_leaders(group_id, &assignment.replicas, preferred, self.nodes.len());
+        ranking.into_iter().find(|node_id| *node_id != leader)
+    }
+
     /// Returns the first topology of a cluster. It depends only on the arguments.
     pub fn build_initial(nodes: &[NodeAddress], shard_count: u32) -> Result<Self, Error> {
         require(!nodes.is_empty() && (1..=MAX_SHARDS).contains(&shard_count), || {

@@ -305,8 +305,8 @@ async fn standbys_share_the_shards_of_a_dead_node_and_keep_them() {
         let fixture = Fixture::start(3).await;
         let topology = fixture.get_node(dead_id).directory.get_topology();
         let mut expected_leaders = BTreeMap::<NodeId, Vec<GroupId>>::new();
-        for (&shard_id, assignment) in topology.groups.range(..SHARD_COUNT) {
-            let leader = assignment.find_standby(shard_id, dead_id).unwrap();
+        for shard_id in 0..SHARD_COUNT {
+            let leader = topology.find_standby(shard_id, dead_id).unwrap();
             expected_leaders.entry(leader).or_default().push(shard_id);
         }
         assert_eq!(Vec::from_iter(expected_leaders.values().map(Vec::len)), [6, 6]);

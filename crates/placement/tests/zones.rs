@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use lazypage_placement::{
     Change, METADATA_GROUP_ID, NodeAddress, Observation, Topology, plan_topology,
 };
@@ -174,5 +175,36 @@ fn bootstrap_refuses_missing_zones() {
     ] {
         let error = Topology::build_initial(&build_addresses(zones), 1).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn standbys_share_the_shards_of_a_dead_zone_evenly_and_return_them_without_a_move() {
+    let layouts = [(3, 24), (6, 24), (6, 48), (9, 36), (12, 24), (12, 96)];
+    for ((node_count, shard_count), zone) in layouts.into_iter().cartesian_product(0..3) {
+        let context = format!("{node_count} nodes, {shard_count} shards, zone {zone}");
+        let mut model = Model::new((0..node_count).map(|index| Some(index % 3)), shard_count);
+        let list_leaders = |topology: &Topology| {
+            Vec::from_iter((0..shard_count).map(|id| topology.groups[&id].default_leader.unwrap()))
+        };
+        let initial_leaders = list_leaders(&model.topology);
+        model.dead_nodes = model.list_zone_nodes(zone);
+        let elected_leaders = Vec::from_iter((0..).zip(&initial_leaders).map(|(id, leader)| {
+            match model.dead_nodes.contains(leader) {
+                true => model.topology.find_standby(id, *leader).unwrap(),
+                false => *leader,
+            }
+        }));
+        let counts = elected_leaders.iter().counts();
+        assert!(counts.values().all_equal(), "{context}: {counts:?}");
+        while model.plan_step(u64::MAX) {}
+        assert_eq!(list_leaders(&model.topology), elected_leaders, "{context}");
+        model.dead_nodes.clear();
+        while model.plan_step(u64::MAX) {}
+        let changes = list_leaders(&model.topology).into_iter().zip(&elected_leaders);
+        let change_count = changes.filter(|(current, previous)| current != *previous).count();
+        assert_eq!(change_count, shard_count as usize / 3, "{context}");
+        assert_eq!(model.created_replica_count, 0, "{context}");
+        assert_eq!(list_leaders(&model.topology), initial_leaders, "{context}");
     }
 }

@@ -62,7 +62,7 @@ impl Raft {
         })
     }
 
-    /// Returns whether the follower `node_id` has recently returned from an absence.
+    /// Returns whether the follower `node_id` is a learner, or has recently returned or been promoted.
     pub fn is_warming_up(&self, node_id: NodeId) -> bool {
         let follower = self.leader.as_ref().and_then(|leader| leader.followers.get(&node_id));
         follower.is_some_and(|progress| progress.remaining_warm_up_ticks > 0)
@@ -221,7 +221,8 @@ impl Raft {
     pub fn handle_leader_tick(&mut self, context: &mut Context) {
         let Some(leader) = &mut self.leader else { return };
         for (&node_id, progress) in &mut leader.followers {
-            if progress.handle_tick(self.committed_end) {
+            let is_voter = self.membership.configuration.is_voter(node_id);
+            if progress.handle_tick(self.committed_end, is_voter) {
                 context.request_append(node_id);
             }
         }

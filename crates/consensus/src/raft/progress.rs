@@ -35,6 +35,7 @@ pub(super) struct Progress {
     pub answered_serial: u64,
     pub silent_ticks: u32,
     /// While this is above 0, the follower has just returned, so it is catching up and has cold caches.
+    /// A learner's warm-up starts at its promotion, so a leader that has not seen its absence also waits.
     pub remaining_warm_up_ticks: u32,
     /// For how long the follower's disk had stalled at its last reply.
     pub stalled_ticks: u32,
@@ -49,9 +50,13 @@ impl Progress {
     }
 
     /// Returns whether a heartbeat is due.
-    pub fn handle_tick(&mut self, committed_end: u64) -> bool {
+    pub fn handle_tick(&mut self, committed_end: u64, is_voter: bool) -> bool {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
-        self.remaining_warm_up_ticks = self.remaining_warm_up_ticks.saturating_sub(1);
+        if is_voter {
+            self.remaining_warm_up_ticks = self.remaining_warm_up_ticks.saturating_sub(1);
+        } else if self.remaining_warm_up_ticks == 0 {
+            self.start_warm_up();
+        }
         self.is_heartbeat_due |= self.silent_ticks >= HEARTBEAT_TICKS
             || self.is_probing
             || self.sent_committed_end < committed_end;
@@ -63,12 +68,16 @@ impl Progress {
         (self.min_serial, self.is_probing, self.is_heartbeat_due) = (next_serial, true, true);
     }
 
-    /// Returns whether the reply to the request `serial` counts.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
+    fn start_warm_up(&mut self) {
+        self.remaining_warm_up_ticks = rand::random_range(WARM_UP_TICKS);
+    }
+
+    /// Returns whether the reply to the request `serial` counts.
     pub fn admit_reply(&mut self, serial: u64) -> bool {
         if serial >= self.min_serial {
             if self.silent_ticks >= ABSENCE_TICKS {
-                self.remaining_warm_up_ticks = rand::random_range(WARM_UP_TICKS);
+                self.start_warm_up();
             }
             self.answered_serial = self.answered_serial.max(serial);
             self.silent_ticks = 0;
