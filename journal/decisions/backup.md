@@ -44,7 +44,8 @@ The drill on SeaweedFS once found a published state "missing or damaged" after i
 - **That fix still repaired an object of the wrong length with an unconditional put.** A second probe opened a put, let another writer store the whole object, and then
   closed the first connection. Without a condition, the object became empty (3 of 3 sizes). With `If-None-Match` or `If-Match` it stayed whole (3 of 3 each), and so it did if part
   of the body had arrived. So SeaweedFS evaluates a condition when it commits, and a repair now has `If-Match` with the damaged object's ETag.
-- An empty object could also be a cluster's newest checkpoint, a revocation record or a membership marker. The S3 client therefore omits empty objects from listings,
+- An empty object could also be a cluster's newest checkpoint, a revocation record or a membership marker. With one of the first two, a rebuild failed
+  (`recovery/empty_checkpoint_blocks_rebuild`). The S3 client therefore omits empty objects from listings,
   and replaces one when a conditional put needs its name. That replaced the special cases of holds and of a restore's copies, which deleted and then created.
   The cost is that no sweep deletes an empty object. Repairing under a second name needs no `If-Match`, but every reader would have to search for it.
 
