@@ -109,6 +109,10 @@ pub struct Variations {
     /// Multiplies rate_per_s, and divides first_wake_s and wake_period_s.
     #[arg(long, value_name = "FACTOR")]
     pub load_multiplier: Option<f64>,
+    /// The rate of first wakes rises linearly over first_wake_s, from 0 to twice its mean, so that
+    /// one run shows the highest load that the cluster serves.
+    #[arg(long)]
+    pub ramp: bool,
     /// Warm devices also hold this share of their database's pages.
     #[arg(long, value_name = "PERCENT")]
     pub resident_percent: Option<f64>,
@@ -196,6 +200,10 @@ pub struct MachineOptions {
     /// Starts the load no earlier than this time, so that faults and profiles can be scheduled.
     #[arg(long, value_name = "SECONDS")]
     pub start_at_unix_s: Option<u32>,
+    /// After the setup, waits until this file exists, so that the servers can be restarted before
+    /// the load. It is needed on one machine only.
+    #[arg(long, value_name = "FILE")]
+    pub start_file: Option<PathBuf>,
 }
 
 impl Variations {
@@ -238,6 +246,7 @@ impl Variations {
         for group in &mut workload.devices {
             group.rate_per_s = group.rate_per_s.map(|rate_per_s| rate_per_s * factor);
             group.first_wake_s = group.first_wake_s.map(|time_s| time_s / factor);
+            group.has_ramp = self.ramp;
             group.wake_period_s = group.wake_period_s.map(|period_s| period_s / factor);
             group.awake_s = group.awake_s.min(group.wake_period_s.unwrap_or(f64::INFINITY));
         }

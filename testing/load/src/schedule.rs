@@ -27,7 +27,9 @@ pub fn create_windows(
     random: &mut RandomStream,
 ) -> Vec<Window> {
     let [from_s, to_s] = group.first_wake_s;
-    let first_wake_s = from_s + (to_s - from_s) * random.random::<f64>();
+    let quantile: f64 = random.random();
+    let fraction = if group.has_ramp { quantile.sqrt() } else { quantile };
+    let first_wake_s = from_s + (to_s - from_s) * fraction;
     let end_of_drain_s = duration_s + drain_s;
     let mut create_window = |start_s: f64, end_s: f64| {
         let mut arrival_times_s = Vec::new();

@@ -178,6 +178,9 @@ pub struct DeviceGroup {
     #[serde(default)]
     pub commits_behind: u64,
     pub first_wake_s: [f64; 2],
+    /// Set by `--ramp`: the density of first wakes rises linearly from 0 over `first_wake_s`.
+    #[serde(skip)]
+    pub has_ramp: bool,
     pub awake_s: f64,
     pub wake_period_s: Option<f64>,
     #[serde(default)]

@@ -116,3 +116,16 @@ fn windows_cover_the_load_and_the_drain() {
     assert!(single[0].arrival_times_s.iter().all(|time_s| *time_s < 50.0));
     assert!(single[1].arrival_times_s.is_empty() && !single[1].issues_steps);
 }
+
+#[test]
+fn ramp_starts_a_quarter_of_the_wakes_in_the_first_half() {
+    let mut group = load_plan("national", 0.001).workload.devices.pop().unwrap();
+    let random = &mut create_stream(1, "", "", 0);
+    for (has_ramp, expected_range) in [(false, 4800..5200), (true, 2300..2700)] {
+        group.has_ramp = has_ramp;
+        let start_times_s =
+            (0..10_000).map(|_| create_windows(&group, 210.0, 0.0, random)[0].start_s);
+        let early_count = start_times_s.filter(|start_s| *start_s < 100.0).count();
+        assert!(expected_range.contains(&early_count), "early_count is {early_count}");
+    }
+}

@@ -1,9 +1,9 @@
 //! Whole runs against real clusters. They need the `lazypage` program, which
 //! `cargo test --workspace` or `cargo build -p lazypage` builds.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -181,6 +181,25 @@ fn a_second_run_continues_on_the_same_databases() {
     let report = run_simulator(&get_workload_path("counter"), &arguments);
     assert_passed(&report);
     assert_eq!(report["total"]["skipped_count"], 12);
+}
+
+#[test]
+fn load_starts_after_start_file_exists_and_each_wake_is_listed() {
+    let directory = tempfile::tempdir().unwrap();
+    let [start_file, wake_times_file] = ["start", "wakes.csv"].map(|it| directory.path().join(it));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lazypage-sim"));
+    command.arg("run").arg(get_workload_path("counter")).args(["--shards", "2"]);
+    command.arg("--start-file").arg(&start_file).arg("--wake-times").arg(&wake_times_file);
+    let mut simulator = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(simulator.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("waiting for")));
+    std::thread::sleep(Duration::from_secs(1));
+    std::fs::write(&start_file, "").unwrap();
+    let wait_s = lines.find_map(|it| it.strip_prefix("wait: ")?.strip_suffix(" s")?.parse().ok());
+    assert!(wait_s.is_some_and(|wait_s: f64| wait_s >= 1.0), "wait_s is {wait_s:?}");
+    assert!(simulator.wait().unwrap().success());
+    let wake_times = std::fs::read_to_string(wake_times_file).unwrap();
+    assert_eq!(wake_times.lines().filter(|line| line.contains(",complete,")).count(), 4);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use crate::worker_pool::{WorkerCommand, WorkerPool};
 
 /// Time for all workers to receive the start time of the load.
 const START_DELAY: Duration = Duration::from_millis(500);
+const START_FILE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PRIMARY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const CONSTANT_GC_TIMEOUT: Duration = Duration::from_secs(5);
 const CONSTANT_GC_PAUSE: Duration = Duration::from_millis(20);
@@ -45,6 +46,7 @@ impl Run<'_> {
         let injector = injector.transpose()?;
 
         self.rendezvous.gather_all(())?;
+        self.wait_for_start_file()?;
         let requested_start_s = self.options.machines.start_at_unix_s.unwrap_or(0);
         let requested_start = UNIX_EPOCH + Duration::from_secs(requested_start_s.into());
         let start_time = requested_start.max(SystemTime::now() + START_DELAY);
@@ -90,6 +92,18 @@ impl Run<'_> {
         self.catalog.commit_counts.merge_counts(&self.measurements.load.commit_counts);
         self.finish_phase("load and drain");
         Ok(())
+    }
+
+    /// Returns on all machines once each `--start-file` exists.
+    fn wait_for_start_file(&mut self) -> Result<()> {
+        if let Some(path) = &self.options.machines.start_file {
+            eprintln!("waiting for {}", path.display());
+            while !path.try_exists()? {
+                std::thread::sleep(START_FILE_POLL_INTERVAL);
+            }
+            self.finish_phase("wait");
+        }
+        self.rendezvous.gather_all(()).map(drop)
     }
 
     fn collect_garbage_until(&self, stop: mpsc::Receiver<()>) {
