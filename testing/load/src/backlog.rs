@@ -1,6 +1,6 @@
 //! Commits a database's backlog: the transactions that its warm devices missed.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use futures::executor::block_on_stream;
@@ -13,10 +13,9 @@ use rand::Rng;
 
 use crate::random::create_stream;
 use crate::results::CommitCounts;
-use crate::setup::{DatabaseContext, UNTIMED_TIMEOUT};
+use crate::setup::{DatabaseContext, RETRY_DELAY, UNTIMED_TIMEOUT, retry_transient};
 use crate::transaction::{DrawnTransaction, EmptyResult, TransactionSource};
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A backlog that is skipped this often in a row will never be complete.
 const MAX_CONSECUTIVE_SKIP_COUNT: u64 = 10_000;
 
@@ -31,7 +30,8 @@ impl DatabaseContext<'_> {
         let (seed, name) = (self.catalog.get_seed(plan), plan.format_database_name(index));
         let random = &mut create_stream(seed, "backlog", &name, first_index);
         let admin = self.connection.create_admin(UNTIMED_TIMEOUT);
-        let mut lsn = admin.get_volume_info(&self.format_volume_name())?.head.id.lsn;
+        let mut lsn =
+            retry_transient(|| admin.get_volume_info(&self.format_volume_name()))?.head.id.lsn;
         let (mut remaining_count, mut consecutive_skip_count) = (end_index - first_index, 0);
         while remaining_count > 0 {
             let draw_transaction = |_| {

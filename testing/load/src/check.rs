@@ -7,7 +7,7 @@ use lazypage_client::{Client, MemoryStore, ReadOptions, ReplicaOptions, Script, 
 
 use crate::database::{Variables, open_database, query_rows};
 use crate::results::Violations;
-use crate::setup::{DatabaseContext, UNTIMED_TIMEOUT};
+use crate::setup::{DatabaseContext, UNTIMED_TIMEOUT, retry_transient};
 
 /// Returns all rows of a statement with the given variables.
 type Query<'a> = dyn Fn(&str, &Variables) -> Result<Vec<Vec<Value>>> + 'a;
@@ -33,12 +33,12 @@ impl DatabaseContext<'_> {
         let (volume, store) = (self.format_volume_name(), Arc::new(MemoryStore::default()));
         let client = client.with_timeout(UNTIMED_TIMEOUT);
         let replica = client.open_replica_in(&volume, store, ReplicaOptions::default())?;
-        replica.sync()?;
+        retry_transient(|| replica.sync())?;
         Ok(self.check_invariants(&|sql, variables| {
             let parameters = variables.clone().into_iter().collect();
             let script =
                 Script { statements: vec![Statement::new(sql)], parameters, ..Script::default() };
-            Ok(replica.query_script(&script, ReadOptions::default())?.rows.rows)
+            Ok(retry_transient(|| replica.query_script(&script, ReadOptions::default()))?.rows.rows)
         }))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lazypage_client::admin::Admin;
@@ -19,8 +19,26 @@ use crate::results::CommitCounts;
 
 /// How long an untimed phase waits for the cluster to make progress.
 pub const UNTIMED_TIMEOUT: Duration = Duration::from_secs(180);
+/// The delay before an untimed phase repeats a request.
+pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Smaller databases are generated in parallel in under a minute, and would only fill the disk.
 const MIN_CACHED_ROW_COUNT: u64 = 1_000_000;
+
+/// Repeats `operation` after transient errors, for at most [`UNTIMED_TIMEOUT`]. The untimed phases
+/// saturate the nodes, which then refuse connections.
+pub fn retry_transient<T>(
+    mut operation: impl FnMut() -> lazypage_core::Result<T>,
+) -> lazypage_core::Result<T> {
+    let deadline = Instant::now() + UNTIMED_TIMEOUT;
+    loop {
+        match operation() {
+            Err(error) if error.kind.is_transient() && Instant::now() < deadline => {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
+}
 
 /// The databases of a run. With `--reuse-databases`, a run with no violation saves this.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -106,6 +124,8 @@ impl DatabaseContext<'_> {
     /// Asks for garbage collection of the database, and waits for it.
     pub fn collect_garbage(&self) -> Result<()> {
         let admin = self.connection.create_admin(UNTIMED_TIMEOUT);
-        admin.collect_garbage(&self.format_volume_name()).map(drop).context("garbage collection")
+        retry_transient(|| admin.collect_garbage(&self.format_volume_name()))
+            .map(drop)
+            .context("garbage collection")
     }
 }

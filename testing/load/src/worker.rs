@@ -20,9 +20,9 @@ use crate::worker_pool::{WorkerCommand, WorkerSetup};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Warming mostly waits for the cluster.
-const WARM_THREADS_PER_CORE: usize = 8;
+const WARM_THREADS_PER_CORE: usize = 12;
 /// A connection over a slow link only waits.
-const CONNECT_THREADS_PER_CORE: usize = 64;
+const CONNECT_THREADS_PER_CORE: usize = 96;
 /// At peak load, about one of this many devices is blocked in a call.
 const DEVICES_PER_INITIAL_THREAD: usize = 10;
 

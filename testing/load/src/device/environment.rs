@@ -25,7 +25,7 @@ use crate::faults::messages::{CallState, MessageFaults};
 use crate::options::{Mode, RunOptions};
 use crate::plan::{DevicePlan, Plan};
 use crate::random::{RandomStream, create_stream};
-use crate::setup::Catalog;
+use crate::setup::{Catalog, retry_transient};
 use crate::worker_pool::WorkerSetup;
 use crate::workload::DeviceGroup;
 
@@ -119,7 +119,7 @@ impl Environment {
         let options =
             TransportOptions { runtime: Some(self.runtime.handle().clone()), ..Default::default() };
         let transport = NativeTransport::with_options(&self.config, options)?;
-        let hints = self.runtime.block_on(transport.fetch_hints())?;
+        let hints = retry_transient(|| self.runtime.block_on(transport.fetch_hints()))?;
         self.hints.get_or_init(|| hints);
         Ok(())
     }

@@ -10,10 +10,9 @@ use super::Device;
 use super::process::{Process, ProcessStart};
 use crate::driver::StoreImage;
 use crate::random::create_stream;
+use crate::setup::retry_transient;
 use crate::transaction::EmptyResult;
 use crate::workload::TransactionKind;
-
-const MAX_SYNC_ATTEMPT_COUNT: usize = 10;
 
 impl Device {
     /// Returns the store from which the devices of this database start: empty, or with a random
@@ -54,12 +53,7 @@ impl Device {
         self.link.set_profile(LinkProfile::default());
         self.link.set_up();
         process.set_online(true);
-        let sync_replica = || process.sync_replica().map(drop);
-        // A saturated node refuses connections, which the setup has no reason to give up on at once.
-        (1..MAX_SYNC_ATTEMPT_COUNT).fold(sync_replica(), |result, _| match result {
-            Err(error) if error.kind == lazypage_client::ErrorKind::Overloaded => sync_replica(),
-            result => result,
-        })?;
+        retry_transient(|| process.sync_replica())?;
         let schema = self.environment.plan.get_schema(plan.database_index);
         let names = group.list_steps().flat_map(|step| schema.list_step_transactions(step));
         let random = &mut self.environment.create_device_stream(plan, "warm");
@@ -67,12 +61,12 @@ impl Device {
         names.sort_by_key(|name| schema.transactions[*name].kind == TransactionKind::Read);
         for name in names {
             let transaction = self.draw_transaction(name, 0.0, random)?;
-            let result = match transaction.kind {
+            let result = retry_transient(|| match transaction.kind {
                 TransactionKind::Read => process.run_read(&transaction, false),
                 TransactionKind::Write => {
                     process.driver.replica.dry_run_write(&transaction.script, process.mode)
                 }
-            };
+            });
             match result {
                 Err(error) if transaction.classify_conflict(&error) == EmptyResult::Skip => {}
                 result => result.with_context(|| format!("transaction {name}"))?,
@@ -91,7 +85,7 @@ impl Device {
         let process = self.inner.lock().process.clone().context("the device is not warm")?;
         self.link.set_profile(self.environment.get_link_profile(self.get_group()));
         process.set_online(true);
-        process.client.get_admin().get_volume_info(&self.format_volume_name())?;
+        retry_transient(|| process.client.get_admin().get_volume_info(&self.format_volume_name()))?;
         self.link.set_down();
         process.set_online(false);
         *self.calls.counters.lock() = Default::default();
