@@ -64,7 +64,8 @@ Without a consumer, a commit tests whether one map is empty.
 ## What is left
 
 - A commit above 64 MiB has no rows. Streaming them would lift that, but the interface is one value for each commit.
-- One unavailable shard delays the commits of all.
+- One unavailable shard delays the commits of all. A read could skip a shard without a leader, and set `has_more`. But an acknowledgement goes to every
+  shard, because a volume id does not name its shard. It would need the shard ids from the read, and `FeedOperation` is also a stored format.
 - The deletion of a volume is no event, since it has no LSN to acknowledge.
 
 ## Tests
