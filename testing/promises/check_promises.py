@@ -13,6 +13,7 @@ is the commit order, and its `sequence` must equal the LSN. The checker replays 
 SQLite, and compares every read, precondition and returned row with that model at the same LSN.
 Half of the devices use a relay with a round trip of 60 ms or more, packet loss and duplicates. An
 operator revokes devices and leases, names snapshots, and restores, deletes and undeletes a volume.
+Another forks volumes, and kills and restores the backup. A consumer copies the change feed's rows.
 A self-test injects one violation of each kind into a fixed history, and requires that each is
 detected. The run must also have reached each check in REQUIRED_COUNTS.
 
@@ -38,6 +39,9 @@ P9.1, W14, W17                         WrongWriteResult, WrongRowid, WrongParent
 P9.2, L1                               OwnWriteOmitted, OwnWriteShownTwice, WrongView,
                                        OwnCommitInvisible, UnchangedWriteInvisible
 L2                                     PinNotResident
+P10                                    WrongFork, WrongTimeLookup, FeedGap, FeedDuplicate,
+                                       WrongFeedCommit, WrongFeedState, StuckConsumer
+After the loss of a region             WrongBackup, StaleBackup
 P11                                    WrongRead, WatchRegression, UnchangedRowsReported,
                                        MissedChange, StuckWatcher
 
@@ -69,6 +73,7 @@ from device_process import run_device
 from experiment import (
     COMBINED_FAULTS,
     OPTIONAL_FAULTS,
+    REBOOT_PROBABILITIES,
     SINGLE_FAULTS,
     Experiment,
 )
@@ -82,8 +87,11 @@ REQUIRED_COUNTS = (
     "acknowledgements checked",
     "applied in mode http",
     "applied of workload nodejs_transaction",
+    "backup_exports compared with the model",
     "bank totals checked",
+    "feed_states compared with the model",
     "finals compared with the model",
+    "fork_exports compared with the model",
     "last changes of watches checked",
     "overwrites checked",
     "preconditions checked",
@@ -91,6 +99,7 @@ REQUIRED_COUNTS = (
     "reads compared with the model",
     "reads of own writes checked",
     "syncs checked",
+    "time lookups checked",
     "watch reports compared with the model",
 )
 # These occur about 20 times a minute, so only a run of LONG_RUN_SECONDS requires them.
@@ -144,7 +153,7 @@ def parse_options() -> argparse.Namespace:
         help="must not exist; by default a temporary directory that is deleted after a pass",
     )
     parser.add_argument("--check-only", action="store_true", help="check --output-directory again")
-    parser.add_argument("--node-count", type=int, choices=(3, 4, 5), default=3)
+    parser.add_argument("--node-count", type=int, choices=(3, 4, 5, 6), default=3)
     parser.add_argument("--zones", action="store_true", help="put machine N in zone N %% 3")
     parser.add_argument(
         "--ignore",
@@ -153,13 +162,19 @@ def parse_options() -> argparse.Namespace:
         metavar="KIND",
         help="violation kinds that are printed, but do not fail the run",
     )
-    parser.add_argument("--base-port", type=int, default=15000, help="the first of 50 ports")
+    parser.add_argument("--base-port", type=int, default=15000, help="the first of 55 ports")
+    faults = [*SINGLE_FAULTS, *COMBINED_FAULTS, *OPTIONAL_FAULTS, "none"]
     parser.add_argument(
         "--faults",
         nargs="+",
         metavar="FAULT",
-        choices=[*SINGLE_FAULTS, *COMBINED_FAULTS, *OPTIONAL_FAULTS, "none"],
-        help="any of %(choices)s",
+        choices=[
+            f"{fault}:{suffix}".removesuffix(":")
+            for fault in faults
+            for suffix in REBOOT_PROBABILITIES
+        ],
+        help=f"any of {', '.join(faults)}.\nA stopped node is rebooted half of the time, "
+        "always with the suffix :reboot, and never with :restart",
     )
     parser.add_argument(
         "--complete-faults",
@@ -201,8 +216,10 @@ def run_main() -> int:
         if kind_counts[violation.kind] <= 3:
             print(f"VIOLATION {violation.kind}: {violation.message}")
     detections = run_self_test()
-    undetected_kinds = [kind for kind, is_detected in detections.items() if not is_detected]
+    undetected_kinds = [kind for kind, is_detected in detections if not is_detected]
     required_counts = REQUIRED_COUNTS + RARE_COUNTS * (options.duration >= LONG_RUN_SECONDS)
+    for suffix, name in (":reboot", "node reboots"), (":restart", "node process restarts"):
+        required_counts += (name,) * any(fault.endswith(suffix) for fault in options.faults or [])
     zero_counts = [name for name in required_counts if not counts[name]]
     has_passed = set(kind_counts) <= set(options.ignore) and not undetected_kinds + zero_counts
     if zero_counts:
@@ -220,7 +237,7 @@ def run_main() -> int:
         f"{counts['write_invoke']} writes, {commit_count} commits, {event_counts['read']} reads, "
         f"{event_counts['sync']} syncs, {event_counts['fault']} server faults, "
         f"{event_counts['device_fault']} device faults, "
-        f"{sum(detections.values())}/{len(detections)} injected violations detected, "
+        f"{sum(it for _, it in detections)}/{len(detections)} injected violations detected, "
         f"{len(violations)} violations {dict(kind_counts) or ''}".rstrip()
     )
     return 0 if has_passed else 1

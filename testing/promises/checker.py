@@ -31,7 +31,17 @@ from common import (
     encode_rows,
     encode_tables,
 )
+from history_checker import find_feed_violations, find_time_violations
 from watch_checker import find_watch_violations
+
+# By event type, the violation if its tables or rows differ from the model.
+CONTENT_VIOLATIONS = {
+    "export": "WrongExport",
+    "final": "WrongExport",
+    "fork_export": "WrongFork",
+    "backup_export": "WrongBackup",
+    "feed_state": "WrongFeedState",
+}
 
 
 @dataclass(frozen=True)
@@ -140,6 +150,26 @@ class VolumeChecker:
         self.check_outcomes(final)
         self.check_order()
         self.check_model(final)
+        self.check_history_features(final)
+
+    def check_history_features(self, final: Event) -> None:
+        """Checks P10 and the backup, except for the rows."""
+        events = self.events_by_type
+        times = {lsn: self.invocations[id_]["time"] for id_, lsn in self.commit_lsns.items()}
+        self.counts["feed deliveries checked"] += len(events["feed_commit"])
+        self.counts["time lookups checked"] += len(events["time_lookup"])
+        for violation in itertools.chain(
+            find_feed_violations(events["feed_commit"], events["feed_acknowledgement"], final),
+            find_time_violations(events["time_lookup"], times),
+        ):
+            self.add_violation(*violation)
+        for event in events["fork_export"]:
+            if "error" in event and event["error"] not in TRANSIENT_ERRORS:
+                self.add_violation("WrongFork", "the fork is unreadable", event)
+        get_bound = build_lsn_bound(self.events)
+        for event in events["backup_export"]:
+            if event["lsn"] < (bound := get_bound(event["start"])):
+                self.add_violation("StaleBackup", f"expected LSN >= {bound}", event)
 
     def check_snapshots(self) -> None:
         """Checks P4 and P6."""
@@ -609,8 +639,8 @@ class VolumeChecker:
         for event in self.events_by_type["watch_check"]:
             watch_checks[event["expected_lsn"]].append(event)
         saved_models: dict[int, bytes] = {}
-        for event in [*self.events_by_type["export"], final]:
-            if "tables" in event:
+        for event in self.events:
+            if event["type"] in CONTENT_VIOLATIONS and ("tables" in event or "rows" in event):
                 reads[event.get("snapshot") or event["lsn"]].append(event)
         with contextlib.closing(create_database(":memory:")) as model:
             for lsn, operation_id in self.timeline:
@@ -634,17 +664,18 @@ class VolumeChecker:
                 for event in reads.pop(lsn, []):
                     self.counts["watch reports compared with the model"] += "watch" in event
                     self.counts[f"{event['type']}s compared with the model"] += 1
+                    kind = CONTENT_VIOLATIONS.get(event["type"], "WrongRead")
                     if "jobs" in event:
                         self.check_job_rows(event, lsn)
                     if "element_count" in event and not event["confirmed_only"]:
                         self.check_list_view(event, model.execute(event["sql"]).fetchall()[0][0])
                     if "tables" in event:
                         if event["integrity"] != "ok" or event["tables"] != encode_tables(model):
-                            self.add_violation("WrongExport", "differs from the model", event)
-                    elif event["sql"] == JOB_QUERY or event["included_write_count"]:
+                            self.add_violation(kind, "differs from the model", event)
+                    elif event["sql"] == JOB_QUERY or event.get("included_write_count"):
                         continue
                     elif event["rows"] != (rows := encode_rows(model.execute(event["sql"]))):
-                        self.add_violation("WrongRead", f"expected {rows}", event)
+                        self.add_violation(kind, f"expected {rows}", event)
         for event in self.events_by_type["resubmit"]:
             for choice in event.get("cells", []):
                 self.counts["conflict listings checked"] += 1
@@ -691,6 +722,8 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
                 violations.append(Violation(f"UnexpectedError/{error}", describe_event(event)))
         elif event["type"] in ("gc", "write_invoke", "token_refresh", "abandoned_write_uploaded"):
             counts[event["type"]] += 1
+        elif event["type"] == "node_stops":
+            counts.update(event["counts"])
         elif event["type"] == "resolve":
             counts[f"outbox {event['action']}"] += 1
     for volume_events in events_by_volume.values():

@@ -4,9 +4,11 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -30,6 +32,10 @@ class Cluster:
         self.executable: Path = options.binary_directory / "lazypage"
         self.stores = ["s3"] if options.weed else STORES
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.random = random.Random(f"{options.seed}/reboots")
+        # The probability that a stopped node returns as after a reboot of its machine.
+        self.reboot_probability = 0.0
+        self.stop_counts: Counter[str] = Counter()
         peer_ports = {name: self.get_port(name) + 1 for name in NODES}
         peer_ports |= {name: self.get_port(name) + 3 for name in STORES if not options.weed}
         self.proxy = PartitionProxy(peer_ports, self.processes)
@@ -141,20 +147,24 @@ class Cluster:
             )
 
     def stop_servers(self, names: Iterable[str], signal_number: int = signal.SIGKILL) -> None:
-        processes = [self.processes.pop(name) for name in list(names)]
-        for process in processes:
+        """A reboot deletes a node's sync record, and the restart of a process keeps it."""
+        processes = {name: self.processes.pop(name) for name in sorted(names)}
+        for process in processes.values():
             process.send_signal(signal_number)
-        for process in processes:
+        for name, process in processes.items():
             process.wait()
-
-    def delete_sync_records(self, names: Iterable[str]) -> None:
-        """Does to the stopped nodes among `names` what a reboot of their machines does."""
-        for name in set(names) & set(NODES):
-            with contextlib.suppress(FileNotFoundError):
-                log_status = (self.get_data_directory(name) / "log").stat()
-                pattern = f"lazypage-{os.getuid()}/*-{log_status.st_dev}-{log_status.st_ino}"
-                for record_path in Path("/dev/shm").glob(pattern):
+            if name in NODES and (record_path := self.find_sync_record(name)):
+                is_reboot = self.random.random() < self.reboot_probability
+                self.stop_counts["node reboots" if is_reboot else "node process restarts"] += 1
+                if is_reboot:
                     record_path.unlink()
+
+    def find_sync_record(self, node: str) -> Path | None:
+        with contextlib.suppress(FileNotFoundError):
+            log_status = (self.get_data_directory(node) / "log").stat()
+            pattern = f"lazypage-{os.getuid()}/*-{log_status.st_dev}-{log_status.st_ino}"
+            return next(Path("/dev/shm").glob(pattern), None)
+        return None
 
     def is_server_ready(self, name: str) -> bool:
         port = self.get_port(name) + (6 if name == "s3" else 2 if name in NODES else 4)
@@ -169,8 +179,10 @@ class Cluster:
     def is_ready(self) -> bool:
         return all(map(self.is_server_ready, NODES + self.stores))
 
-    def run_command(self, *arguments: str, timeout: str = "3s") -> Event:
-        config_path = self.directory / "client.toml"
+    def run_command(
+        self, *arguments: str, timeout: str = "3s", config_path: Path | None = None
+    ) -> Event:
+        config_path = config_path or self.directory / "client.toml"
         command = [
             str(self.executable),
             "--config",

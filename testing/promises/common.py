@@ -23,10 +23,12 @@ RECOVERY_TIMEOUT_SECONDS = 60.0
 JOB_COUNT = 6
 SHARD_COUNT = 3
 REVOCATION_DELAY_SECONDS = 3.0
+# The times of commits and restore points are truncated to this.
+TIME_RESOLUTION_SECONDS = 0.001
 RELAY_HOST = "127.0.0.3"
 # `run_main` fills NODES according to --node-count.
 NODES = ["node1", "node2", "node3"]
-STORES = ["store6", "store7", "store8"]
+STORES = ["store7", "store8", "store9"]
 TRANSIENT_ERRORS = {"Unavailable", "Overloaded"}
 EXPECTED_ERRORS = TRANSIENT_ERRORS | {
     "Blocked",

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from binding_device import BindingDevice
 from extension_device import ExtensionDevice
+from feed_device import FeedDevice
 from http_device import HttpDevice
 from nodejs_device import NodejsDevice
 from server_device import ServerDevice
@@ -41,6 +42,8 @@ def run_device(config: DeviceConfig) -> None:
         getattr(ServerDevice(config), f"run_{config.role}")()
     elif config.role == "http":
         HttpDevice(config).run_writer()
+    elif config.role == "consumer":
+        FeedDevice(config).run_consumer()
     elif config.role == "watcher":
         WatchDevice(config).run_watcher()
     else:

@@ -40,6 +40,8 @@ from common import (
     wait_until,
 )
 from device_process import copy_directory_atomically, pause_process
+from feed_device import CONSUMER_NAME, FeedDevice
+from history_operator import HistoryOperator
 from nodejs_replica import assemble_package
 from workload import DeviceConfig, Recorder
 
@@ -100,6 +102,8 @@ OPTIONAL_FAULTS = [
     "wipe_after_restart",
     "all_rollback",
 ]
+# By the suffix of a fault's name, the probabilities that a node which it stops is rebooted.
+REBOOT_PROBABILITIES = {"": [0.0, 0.5, 1.0], "reboot": [1.0], "restart": [0.0]}
 
 
 class Experiment:
@@ -166,6 +170,7 @@ class Experiment:
         contended, shared, quiet = self.create_volumes("data", [4096, 1024, 4096])
         managed = self.create_volumes("managed", [4096] * 3)[self.options.seed % SHARD_COUNT]
         self.volumes = [*probes, contended, shared, quiet, managed]
+        self.start_consumer()
         ports = [self.cluster.get_port(name) for name in NODES]
         self.relay = subprocess.Popen([sys.executable, sys.argv[0], "--relay", json.dumps(ports)])
         assemble_package(self.options.binary_directory, self.directory / "package")
@@ -213,6 +218,14 @@ class Experiment:
             if role == "writer" and volume in (shared, managed):
                 self.revocable_devices.append((config.device_name, volume))
             self.start_device(self.allocate_replica(config))
+
+    def start_consumer(self) -> None:
+        lazypage.Client(self.cluster.directory / "client.toml").create_consumer(CONSUMER_NAME)
+        directories = (str(self.directory), str(self.options.binary_directory))
+        volumes = " ".join(self.volumes)
+        config = DeviceConfig("consumer", volumes, "", "", *directories, self.options.seed, 0.1)
+        # This device name selects client.toml, whose token covers all volumes.
+        self.start_device(self.allocate_replica(replace(config, device_name="client")))
 
     def record_command(self, event_type: str, volume: str, *arguments: Any, **fields: Any) -> Event:
         """Runs a management command, and records its result under `output`."""
@@ -344,7 +357,10 @@ class Experiment:
         generator = random.Random(f"{self.options.seed}/devices")
         backups: dict[str, DeviceConfig] = {}
         clone_ids: list[str] = []
+        consumer_id = next(id_ for id_, (it, _) in self.devices.items() if it.role == "consumer")
         while not self.stop_event.wait(generator.uniform(0.3, 1.5)):
+            if generator.random() < 0.15:
+                self.start_device(self.kill_device(consumer_id))
             candidates = [
                 (config, process)
                 for config, process in self.devices.values()
@@ -470,6 +486,8 @@ class Experiment:
     def inject_server_fault(self, fault: str, node: str, other_node: str, store: str) -> None:
         """Injects `fault`, and returns once every server runs and every link is open again."""
         cluster = self.cluster
+        fault, _, suffix = fault.partition(":")
+        cluster.reboot_probability = cluster.random.choice(REBOOT_PROBABILITIES[suffix])
         hold_seconds = self.options.fault_seconds
         outgoing_links = {(node, peer) for peer in NODES if peer != node}
         all_links = outgoing_links | {(target, source) for source, target in outgoing_links}
@@ -509,14 +527,16 @@ class Experiment:
         elif fault == "crash_after_death":
             cluster.stop_servers([node])
             time.sleep(self.random.uniform(0, 3))
+            # After a reboot, the documentation permits a halt until `node` returns.
+            cluster.reboot_probability = 0
             cluster.stop_servers([other_node])
             cluster.start_server(other_node)
             has_commits = functools.partial(self.has_commits_since, time.time())
             if not wait_until(has_commits, RECOVERY_TIMEOUT_SECONDS):
                 self.record_failure("StuckCluster", f"{other_node} did not rejoin without {node}")
         elif scope == "recover_without":
+            cluster.reboot_probability = 1
             cluster.stop_servers({*NODES, *scopes[action]})
-            cluster.delete_sync_records(NODES)
             for name in set(NODES) - set(scopes[action]):
                 cluster.start_server(name)
             flags = [f"--lost-node={name}" for name in scopes[action] if name in NODES]
@@ -603,8 +623,6 @@ class Experiment:
         else:
             signal_number = signal.SIGTERM if action == "terminate" else signal.SIGKILL
             cluster.stop_servers(scopes[scope], signal_number)
-            if self.random.random() < 0.5:
-                cluster.delete_sync_records(scopes[scope])
             if action in ("wipe", "rollback"):
                 for name in scopes[scope]:
                     self.replace_disk(name, is_rollback=action == "rollback")
@@ -694,7 +712,7 @@ class Experiment:
         if self.options.weed or not self.options.zones:
             faults = [fault for fault in faults if "zone" not in fault]
         if len(NODES) == 3:
-            faults = [fault for fault in faults if not fault.endswith("_drain")]
+            faults = [fault for fault in faults if "_drain" not in fault]
         disk_owners = NODES if self.options.weed else NODES + STORES
         for name in disk_owners:
             self.back_up_server(name)
@@ -719,7 +737,7 @@ class Experiment:
             required_faults.discard(fault)
             pending_faults = [other for other in pending_faults if other != fault]
             node, other_node = self.random.sample(NODES, 2)
-            while fault.endswith("_drain") and node not in self.list_drainable_nodes():
+            while "_drain" in fault and node not in self.list_drainable_nodes():
                 node, other_node = self.random.sample(NODES, 2)
             store = self.random.choice(self.cluster.stores)
             self.back_up_server(self.random.choice(disk_owners))
@@ -745,17 +763,21 @@ class Experiment:
                 repair_thread.start()
         return True
 
-    def record_final_state(self) -> None:
+    def record_final_state(self, operator: HistoryOperator) -> None:
         """Drains every replica directory, restarts all nodes, and exports every volume."""
         for name, _ in self.revocable_devices:
             self.cluster.run_command("device", "restore", name, timeout="60s")
+        (consumer_config,) = (it for it in self.inactive_replicas if it.role == "consumer")
+        self.inactive_replicas.remove(consumer_config)
         for config in self.inactive_replicas:
             if config.role == "waker":
                 directory = f"{config.replica_directory}-wake"
                 config = replace(config, replica_directory=directory)
             config = replace(config, role="drain", process_id=f"p{next(self.serial_numbers)}")
             BindingDevice(replace(config, has_slow_link=False)).drain_outbox()
+        self.cluster.reboot_probability = 0.5
         self.cluster.stop_servers(NODES)
+        self.recorder.record_event("node_stops", counts=self.cluster.stop_counts)
         for name in NODES:
             shutil.rmtree(self.cluster.get_data_directory(name) / "cache", ignore_errors=True)
             self.cluster.start_server(name)
@@ -776,6 +798,10 @@ class Experiment:
                     event["lists"] = connection.execute("SELECT * FROM list").fetchall()
                     event["parents"] = connection.execute("SELECT * FROM parent").fetchall()
                     event["wrong_parents"] = connection.execute(WRONG_PARENT_QUERY).fetchall()
+        consumer = FeedDevice(replace(consumer_config, process_id=f"p{next(self.serial_numbers)}"))
+        if not wait_until(consumer.consume_batch, 2 * RECOVERY_TIMEOUT_SECONDS):
+            self.record_failure("StuckConsumer", "the change feed still has unread commits")
+        operator.record_final_state()
 
     def run_background_task(self, task: Callable[[], None]) -> None:
         try:
@@ -802,6 +828,8 @@ class Experiment:
             )
             if not self.wait_for_recovery("the start"):
                 return
+            operator = HistoryOperator(self.cluster, self.stop_event, self.volumes)
+            operator.record_initial_state()
             volume_groups = [self.volumes[:3], *([volume] for volume in self.volumes[3:])]
             tasks = [functools.partial(self.collect_garbage, group) for group in volume_groups]
             for task in (
@@ -809,6 +837,9 @@ class Experiment:
                 self.inject_device_faults,
                 self.manage_volume,
                 self.revoke_devices,
+                operator.manage_forks,
+                operator.run_backups,
+                operator.run_restore_drills,
             ):
                 threads.append(threading.Thread(target=self.run_background_task, args=(task,)))
                 threads[-1].start()
@@ -816,9 +847,11 @@ class Experiment:
                 self.wait_for_web_server()
                 self.wait_for_watchers()
                 stop_devices()
-                self.record_final_state()
+                self.record_final_state(operator)
         finally:
             stop_devices()
+            # This deletes the sync records.
+            self.cluster.reboot_probability = 1
             self.cluster.stop_servers(self.cluster.processes)
             if self.relay:
                 self.relay.kill()

@@ -110,6 +110,30 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     yield "WrongBase", mutate_event(applied, preconditions=[(HEAD_QUERY, stale_base)])
     yield "SilentOverwrite", mutate_event(applied, preconditions=[(SCAN_QUERY, "[]")])
     yield from generate_added_events(events, commit, sync)
+    fork, backup, lookup, feed_state, delivery = (
+        checker.events_by_type[event_type][0]
+        for event_type in (
+            "fork_export",
+            "backup_export",
+            "time_lookup",
+            "feed_state",
+            "feed_commit",
+        )
+    )
+    yield "WrongFork", mutate_event(fork, snapshot=fork["snapshot"] - 1)
+    yield "WrongFork", mutate_event(fork, error="SnapshotExpired")
+    yield "WrongBackup", mutate_event(backup, lsn=backup["lsn"] + 1)
+    yield "StaleBackup", mutate_event(backup, start=final["start"])
+    yield "WrongTimeLookup", mutate_event(lookup, snapshot=lookup["snapshot"] - 1)
+    yield "WrongTimeLookup", mutate_event(lookup, snapshot=lookup["snapshot"] + 1)
+    yield "WrongFeedState", mutate_event(feed_state, lsn=feed_state["lsn"] - 1)
+    yield "WrongFeedCommit", mutate_event(delivery, wrong_keys=[("list", {"key": 0})])
+    yield "WrongFeedCommit", mutate_event(delivery, is_complete=False)
+    yield "WrongFeedCommit", mutate_event(final, log=[(delivery["lsn"], "other")])
+    for omitted in delivery, checker.events_by_type["feed_commit"][-1]:
+        yield "FeedGap", [event for event in events if event is not omitted]
+    yield "FeedDuplicate", [*events, delivery | {"start": final["start"], "time": final["time"]}]
+    yield "FeedDuplicate", sorted([*events, delivery], key=lambda event: event["time"])
     own_read = find_event(
         "read",
         lambda event: (
@@ -151,12 +175,12 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     yield "DroppedWrite", [*events, applied | {"operation_id": dropped_id}, queued]
 
 
-def run_self_test() -> dict[str, bool]:
-    """Returns for each violation in the reference history whether the checker reports it."""
+def run_self_test() -> list[tuple[str, bool]]:
+    """Returns each mutation's expected violation kind, and whether the checker reports it."""
     events = build_reference_history()
     violations, _ = check_history(events)
     assert not violations, f"the reference history has violations: {violations}"
-    return {
-        kind: any(violation.kind == kind for violation in check_history(mutated_events)[0])
+    return [
+        (kind, any(violation.kind == kind for violation in check_history(mutated_events)[0]))
         for kind, mutated_events in generate_mutations(events)
-    }
+    ]

@@ -61,6 +61,9 @@ class HistoryBuilder:
         result: Event = {"operation": operation_id, "status": "committed", "lsn": self.lsn}
         result |= {"rows": encode_rows(rows), "last_lsn": invocation["first_lsn"]}
         self.add_event("write", device_index, **result)
+        delivery: Event = {"transaction_id": operation_id, "is_complete": True, "wrong_keys": []}
+        self.add_event("feed_commit", lsn=self.lsn, **delivery)
+        self.add_event("feed_acknowledgement", lsn=self.lsn)
         return operation_id
 
     def add_read(self, sql: str, included_write_count: int = 0, **fields: Any) -> None:
@@ -88,6 +91,16 @@ class HistoryBuilder:
             cells=[{"cell": cell, "theirs": their_id, "choice": "mine", "chosen": own_id}],
         )
 
+    def add_copies(self) -> None:
+        """Adds a fork by time, a restored backup and the consumer's copy, all of the head."""
+        content: Event = {"integrity": "ok", "tables": encode_tables(self.database)}
+        now = self.events[-1]["time"]
+        self.add_event("time_lookup", snapshot=self.lsn, named_lsn=self.lsn, requested_time=now)
+        self.add_event("fork_export", snapshot=self.lsn, **content)
+        self.add_event("backup_export", lsn=self.lsn, **content)
+        rows = encode_rows(self.select_rows(SCAN_QUERY))
+        self.add_event("feed_state", lsn=self.lsn, sql=SCAN_QUERY, rows=rows)
+
     def add_final_state(self) -> None:
         self.add_event(
             "final",
@@ -110,6 +123,7 @@ def build_reference_history() -> list[Event]:
         builder.commit_write("parent", parent_sql)
         builder.commit_write("document", "INSERT INTO document (body) VALUES ('{}')")
         builder.add_resolved_conflict()
+        builder.add_copies()
         for _ in range(2):
             builder.commit_write("append", LIST_QUERY)
         elements = builder.select_rows(LIST_QUERY)[0][0].split()
