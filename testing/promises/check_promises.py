@@ -188,6 +188,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--outcome-seconds", type=int, help="a short outcome_retention, at least --lease-seconds"
     )
+    parser.add_argument(
+        "--simulator-mode",
+        choices=("checked", "script"),
+        help="also run lazypage-sim in this write mode, with its history check",
+    )
     parser.add_argument("--tuning", nargs="+", default=[], metavar="KEY=TOML_VALUE")
     parser.add_argument(
         "--weed", type=lambda text: Path(text).resolve(), help="use S3 on this SeaweedFS executable"
@@ -234,7 +239,8 @@ def run_main() -> int:
     commit_count = sum(event["lsn"] - 1 for event in events if "journal" in event)
     print(
         f"{'PASS' if has_passed else 'FAIL'}: seed {options.seed}, "
-        f"{counts['write_invoke']} writes, {commit_count} commits, {event_counts['read']} reads, "
+        f"{counts['write_invoke']} writes, {commit_count} commits, "
+        f"{counts['simulator commits']} simulator commits, {event_counts['read']} reads, "
         f"{event_counts['sync']} syncs, {event_counts['fault']} server faults, "
         f"{event_counts['device_fault']} device faults, "
         f"{sum(it for _, it in detections)}/{len(detections)} injected violations detected, "

@@ -722,7 +722,7 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
                 violations.append(Violation(f"UnexpectedError/{error}", describe_event(event)))
         elif event["type"] in ("gc", "write_invoke", "token_refresh", "abandoned_write_uploaded"):
             counts[event["type"]] += 1
-        elif event["type"] == "node_stops":
+        elif event["type"] == "counts":
             counts.update(event["counts"])
         elif event["type"] == "resolve":
             counts[f"outbox {event['action']}"] += 1

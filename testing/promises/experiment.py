@@ -18,6 +18,7 @@ import traceback
 import uuid
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any
@@ -43,6 +44,7 @@ from device_process import copy_directory_atomically, pause_process
 from feed_device import CONSUMER_NAME, FeedDevice
 from history_operator import HistoryOperator
 from nodejs_replica import assemble_package
+from simulator import Simulator
 from workload import DeviceConfig, Recorder
 
 import lazypage
@@ -124,6 +126,7 @@ class Experiment:
         self.inactive_replicas: list[DeviceConfig] = []
         self.revocable_devices: list[tuple[str, str]] = []
         self.relay: subprocess.Popen[bytes] | None = None
+        self.simulator: Simulator | None = None
         self.server_backups: dict[str, list[Path]] = defaultdict(list)
 
     def record_failure(self, kind: str, message: str) -> None:
@@ -763,21 +766,25 @@ class Experiment:
                 repair_thread.start()
         return True
 
+    def drain_replica(self, config: DeviceConfig) -> None:
+        if config.role == "waker":
+            config = replace(config, replica_directory=f"{config.replica_directory}-wake")
+        config = replace(config, role="drain", process_id=f"p{next(self.serial_numbers)}")
+        BindingDevice(replace(config, has_slow_link=False)).drain_outbox()
+
     def record_final_state(self, operator: HistoryOperator) -> None:
         """Drains every replica directory, restarts all nodes, and exports every volume."""
         for name, _ in self.revocable_devices:
             self.cluster.run_command("device", "restore", name, timeout="60s")
         (consumer_config,) = (it for it in self.inactive_replicas if it.role == "consumer")
         self.inactive_replicas.remove(consumer_config)
-        for config in self.inactive_replicas:
-            if config.role == "waker":
-                directory = f"{config.replica_directory}-wake"
-                config = replace(config, replica_directory=directory)
-            config = replace(config, role="drain", process_id=f"p{next(self.serial_numbers)}")
-            BindingDevice(replace(config, has_slow_link=False)).drain_outbox()
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(self.drain_replica, self.inactive_replicas))
+        if self.simulator:
+            self.simulator.record_result(self.recorder)
         self.cluster.reboot_probability = 0.5
         self.cluster.stop_servers(NODES)
-        self.recorder.record_event("node_stops", counts=self.cluster.stop_counts)
+        self.recorder.record_event("counts", counts=self.cluster.stop_counts)
         for name in NODES:
             shutil.rmtree(self.cluster.get_data_directory(name) / "cache", ignore_errors=True)
             self.cluster.start_server(name)
@@ -821,6 +828,8 @@ class Experiment:
         try:
             self.cluster.start_cluster()
             self.start_devices()
+            if self.options.simulator_mode:
+                self.simulator = Simulator(self.options)
             self.recorder.record_event(
                 "start",
                 lease_seconds=self.options.lease_seconds,
@@ -850,6 +859,8 @@ class Experiment:
                 self.record_final_state(operator)
         finally:
             stop_devices()
+            if self.simulator:
+                self.simulator.stop_process()
             # This deletes the sync records.
             self.cluster.reboot_probability = 1
             self.cluster.stop_servers(self.cluster.processes)
