@@ -532,6 +532,8 @@ class Experiment:
             time.sleep(self.random.uniform(0, 3))
             # After a reboot, the documentation permits a halt until `node` returns.
             cluster.reboot_probability = 0
+            if cluster.find_sync_record(other_node) is None:
+                self.record_failure("MissingSyncRecord", f"{other_node} runs without one")
             cluster.stop_servers([other_node])
             cluster.start_server(other_node)
             has_commits = functools.partial(self.has_commits_since, time.time())
