@@ -78,7 +78,7 @@ from experiment import (
     Experiment,
 )
 from mutations import run_self_test
-from network import SlowRelay
+from network import ProxyServer, SlowRelay
 from workload import DeviceConfig
 
 # A history in which one of these counts is 0 does not exercise the checker.
@@ -252,6 +252,8 @@ def run_main() -> int:
 if __name__ == "__main__":
     if sys.argv[1:2] == ["--device"]:
         run_device(DeviceConfig(**json.loads(sys.argv[2])))
+    elif sys.argv[1:2] == ["--proxy"]:
+        asyncio.run(ProxyServer(json.loads(sys.argv[2])).run_proxy())
     elif sys.argv[1:2] == ["--relay"]:
         asyncio.run(SlowRelay(json.loads(sys.argv[2])).run_relay())
     else:

@@ -38,7 +38,7 @@ class Cluster:
         self.stop_counts: Counter[str] = Counter()
         peer_ports = {name: self.get_port(name) + 1 for name in NODES}
         peer_ports |= {name: self.get_port(name) + 3 for name in STORES if not options.weed}
-        self.proxy = PartitionProxy(peer_ports, self.processes)
+        self.proxy = PartitionProxy(peer_ports)
 
     def get_port(self, name: str) -> int:
         return int(self.options.base_port + (40 if name == "s3" else 5 * int(name[-1])))
@@ -47,14 +47,16 @@ class Cluster:
         return self.directory / "data" / name
 
     def write_config(self) -> None:
+        # On the smaller caches, the simulator's 16 databases commit under 10 writes/s.
+        cache_bytes = 32 << 20 if self.options.simulator_mode else 256 << 10
         tuning = {
             "retention": '"1s"',
             "lease": f'"{self.options.lease_seconds or 86400}s"',
             "outcome_retention": f'"{self.options.outcome_seconds or 86400}s"',
             "flush_interval": '"1s"',
             "checkpoint_interval": '"2s"',
-            "memory_cache_bytes": "262144",
-            "disk_cache_bytes": "1048576",
+            "memory_cache_bytes": str(cache_bytes),
+            "disk_cache_bytes": str(4 * cache_bytes),
             "placement.dead_node_timeout": '"8s"',
         } | dict(setting.split("=", 1) for setting in self.options.tuning)
         lines = ["version = 1", 'key_dir = "keys"', 'data_dir = "data"']
@@ -145,6 +147,7 @@ class Cluster:
             self.processes[name] = subprocess.Popen(
                 [*command, *flags], cwd=directory, stdout=log_file, stderr=log_file
             )
+        self.proxy.register_process(name, self.processes[name].pid)
 
     def stop_servers(self, names: Iterable[str], signal_number: int = signal.SIGKILL) -> None:
         """A reboot deletes a node's sync record, and the restart of a process keeps it."""

@@ -467,7 +467,7 @@ class Experiment:
                 pause_process(cluster.processes[node])
             else:
                 links = itertools.permutations(NODES * (action == "cut"), 2)
-                cluster.proxy.blocked_links = {it for it in links if self.random.random() < 0.25}
+                cluster.proxy.block_links(it for it in links if self.random.random() < 0.25)
             time.sleep(self.random.uniform(0, self.random.choice([0.3, 1.5, 4])))
         self.heal_cluster()
         if drain_thread.ident:
@@ -562,16 +562,17 @@ class Experiment:
             if not self.replace_disks_in_turn(STORES + NODES, RECOVERY_TIMEOUT_SECONDS):
                 self.record_failure("StuckCluster", f"a server is not ready during {fault}")
         elif fault == "isolated_store_replacement":
-            cluster.proxy.blocked_links = store_links
+            cluster.proxy.block_links(store_links)
             self.replace_disks_in_turn(STORES, self.options.store_dead_seconds + 2 * hold_seconds)
         elif "partition" in fault:
-            cluster.proxy.blocked_links = {
+            links_by_fault = {
                 "node_partition_one_way": self.random.choice(
                     [outgoing_links, all_links - outgoing_links]
                 ),
                 "link_partition": {(node, other_node), (other_node, node)},
                 "store_link_partition": store_links,
-            }.get(fault, all_links)
+            }
+            cluster.proxy.block_links(links_by_fault.get(fault, all_links))
             time.sleep(hold_seconds)
             if fault == "wipe_during_partition":
                 cluster.stop_servers([other_node])
@@ -638,7 +639,7 @@ class Experiment:
 
     def heal_cluster(self) -> None:
         cluster = self.cluster
-        cluster.proxy.blocked_links = set()
+        cluster.proxy.block_links([])
         for name in NODES + cluster.stores:
             if name in cluster.processes:
                 cluster.processes[name].send_signal(signal.SIGCONT)
@@ -832,6 +833,7 @@ class Experiment:
             self.start_devices()
             if self.options.simulator_mode:
                 self.simulator = Simulator(self.options)
+                self.simulator.wait_for_setup()
             self.recorder.record_event(
                 "start",
                 lease_seconds=self.options.lease_seconds,

@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import functools
+import json
 import multiprocessing
 import os
 import random
 import re
 import socket
 import subprocess
+import sys
 import threading
 import time
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -44,46 +47,65 @@ def start_parent_monitor() -> None:
 
 
 class PartitionProxy:
+    """Controls a `ProxyServer`. In its own process, that shares no interpreter lock with others."""
+
+    def __init__(self, ports: dict[str, int]) -> None:
+        command = [sys.executable, sys.argv[0], "--proxy", json.dumps(ports)]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.block_links([])
+
+    def send_update(self, **fields: Any) -> None:
+        """Returns once the proxy has applied `fields`. Only one thread may call it."""
+        assert self.process.stdin and self.process.stdout
+        self.process.stdin.write(json.dumps(fields).encode() + b"\n")
+        self.process.stdin.flush()
+        if not self.process.stdout.readline():
+            raise RuntimeError(f"the proxy exited with {self.process.wait()}")
+
+    def block_links(self, links: Iterable[tuple[str, str]]) -> None:
+        """Blocks each (source, target) in `links`, and opens all other links."""
+        self.send_update(blocked_links=list(links))
+
+    def register_process(self, name: str, process_id: int) -> None:
+        self.send_update(process_ids={name: process_id})
+
+
+class ProxyServer:
     """Forwards the servers' peer connections from 127.0.0.2 to 127.0.0.1, unless partitioned."""
 
-    def __init__(self, ports: dict[str, int], processes: dict[str, subprocess.Popen[bytes]]):
-        self.processes = processes
+    def __init__(self, ports: dict[str, int]) -> None:
+        self.ports = ports
+        self.process_ids: dict[str, int] = {}
         self.blocked_links: set[tuple[str, str]] = set()
         # Threads would starve the forwarding of the interpreter lock, and the peers' timeouts would
         # then cause more connections and lookups (K417).
         context = multiprocessing.get_context("spawn")
         self.lookup_pool = ProcessPoolExecutor(4, context, start_parent_monitor)
-        # Binds in the caller's thread, so that a port conflict aborts the run.
-        self.listeners = {
-            name: socket.create_server(("127.0.0.2", port)) for name, port in ports.items()
-        }
-        threading.Thread(target=asyncio.run, args=(self.serve_ports(ports),), daemon=True).start()
 
-    async def serve_ports(self, ports: dict[str, int]) -> None:
-        for name, port in ports.items():
+    async def run_proxy(self) -> None:
+        """Applies the updates on standard input, until that ends."""
+        for name, port in self.ports.items():
+            accept_connection = functools.partial(self.forward_connection, name, port)
+            await asyncio.start_server(accept_connection, "127.0.0.2", port, limit=1 << 20)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            update = json.loads(line)
+            self.process_ids |= update.get("process_ids", {})
+            self.blocked_links = set(map(tuple, update.get("blocked_links", self.blocked_links)))
+            print(flush=True)
+        os._exit(0)
 
-            async def accept_connection(
-                reader: asyncio.StreamReader,
-                writer: asyncio.StreamWriter,
-                name: str = name,
-                port: int = port,
-            ) -> None:
-                with contextlib.suppress(OSError), contextlib.closing(writer):
-                    target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
-                    source_port = writer.get_extra_info("peername")[1]
-                    # The lookup is slow, so it delays forwarding only during a partition.
-                    processes = self.processes.copy().items()
-                    process_ids = {key: process.pid for key, process in processes if key in ports}
-                    source = asyncio.wrap_future(
-                        self.lookup_pool.submit(find_socket_owner, process_ids, source_port, port)
-                    )
-                    await asyncio.gather(
-                        self.forward_bytes(reader, target_writer, source, name, False),
-                        self.forward_bytes(target_reader, writer, source, name, True),
-                    )
-
-            await asyncio.start_server(accept_connection, sock=self.listeners[name], limit=1 << 20)
-        await asyncio.Event().wait()
+    async def forward_connection(
+        self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+            arguments = (self.process_ids.copy(), writer.get_extra_info("peername")[1], port)
+            # The lookup is slow, so it delays forwarding only during a partition.
+            source = asyncio.wrap_future(self.lookup_pool.submit(find_socket_owner, *arguments))
+            await asyncio.gather(
+                self.forward_bytes(reader, target_writer, source, name, False),
+                self.forward_bytes(target_reader, writer, source, name, True),
+            )
 
     async def forward_bytes(
         self,
