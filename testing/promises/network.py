@@ -92,6 +92,7 @@ class ProxyServer:
             self.process_ids |= update.get("process_ids", {})
             self.blocked_links = set(map(tuple, update.get("blocked_links", self.blocked_links)))
             print(flush=True)
+        self.lookup_pool.shutdown(cancel_futures=True)
         os._exit(0)
 
     async def forward_connection(
