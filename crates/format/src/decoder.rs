@@ -20,9 +20,15 @@ const MAX_RECORD_EXPANSION: usize = 64;
 const END_TAG: u32 = u32::MAX;
 
 /// The first byte of a CBOR item is the sum of its major type and a number.
+const MAJOR_TYPE_MASK: u8 = 0xe0;
 const MAJOR_UNSIGNED: u8 = 0x00;
+const MAJOR_BYTES: u8 = 0x40;
 const MAJOR_ARRAY: u8 = 0x80;
 const MAJOR_MAP: u8 = 0xa0;
+/// The first bytes of the unsigned numbers above [`MAX_INLINE_NUMBER`].
+const FOLLOWED_BY_U8: u8 = 0x18;
+const FOLLOWED_BY_U16: u8 = 0x19;
+const FOLLOWED_BY_U32: u8 = 0x1a;
 
 type Result<T> = std::result::Result<T, DecodeError>;
 
@@ -116,12 +122,29 @@ impl<'de> Decoder<'de> {
         (self.source == Source::Item).then(|| self.try_read_short_header(major_type))?
     }
 
+    #[inline]
     fn read_bool(&mut self) -> Result<bool> {
         self.read_item(minicbor::Decoder::bool)
     }
 
+    /// Consumes the next item if it is an unsigned number of up to 32 bits, and returns it.
+    #[inline]
+    fn try_read_u32(&mut self) -> Option<u32> {
+        let (number, length) = match *self.cbor.input().get(self.cbor.position()..)? {
+            _ if self.source != Source::Item => return None,
+            [number @ ..FOLLOWED_BY_U8, ..] => (number.into(), 1),
+            [FOLLOWED_BY_U8, number, ..] => (number.into(), 2),
+            [FOLLOWED_BY_U16, high, low, ..] => (u16::from_be_bytes([high, low]).into(), 3),
+            [FOLLOWED_BY_U32, ref bytes @ ..] => (u32::from_be_bytes(*bytes.first_chunk()?), 5),
+            _ => return None,
+        };
+        self.cbor.set_position(self.cbor.position() + length);
+        Some(number)
+    }
+
+    #[inline]
     fn read_unsigned(&mut self) -> Result<u64> {
-        match self.try_read_short_value(MAJOR_UNSIGNED) {
+        match self.try_read_u32() {
             Some(number) => Ok(number.into()),
             None => self.read_item(minicbor::Decoder::u64),
         }
@@ -152,6 +175,12 @@ impl<'de> Decoder<'de> {
             [] => Ok(0),
             bytes => Ok(u128::from_be_bytes(bytes.try_into().map_err(DecodeError::from_cause)?)),
         }
+    }
+
+    #[inline]
+    fn has_major_type(&self, major_type: u8) -> bool {
+        let first_byte = self.cbor.input().get(self.cbor.position());
+        first_byte.is_some_and(|byte| byte & MAJOR_TYPE_MASK == major_type)
     }
 
     /// Returns the type of the next item, or `None` if the value is absent.
@@ -185,12 +214,12 @@ impl<'de> Decoder<'de> {
             let count = self.check_length(Some(length.into()))?;
             return Ok(Elements { source: Source::Item, count, bytes: &[] });
         }
+        if self.source == Source::Item && self.has_major_type(MAJOR_BYTES) {
+            let bytes = self.cbor.bytes()?;
+            return Ok(Elements { source: Source::Item, count: bytes.len(), bytes });
+        }
         Ok(match self.peek_type()? {
             None => Elements { source: Source::Zero, count: zero_length, bytes: &[] },
-            Some(Type::Bytes) => {
-                let bytes = self.cbor.bytes()?;
-                Elements { source: Source::Item, count: bytes.len(), bytes }
-            }
             Some(_) => {
                 let length = self.cbor.array()?;
                 Elements { source: Source::Item, count: self.check_length(length)?, bytes: &[] }
@@ -214,13 +243,16 @@ impl<'de> Decoder<'de> {
 
     /// Returns the tag of a variant, and selects the source of its content.
     fn read_variant_tag(&mut self, type_name: &'static str, variant_count: usize) -> Result<u32> {
-        let has_content = self.peek_type()? == Some(Type::Map);
-        if has_content && self.cbor.map()? != Some(1) {
+        let has_content = self.source == Source::Item && self.has_major_type(MAJOR_MAP);
+        if has_content && self.read_map_length()? != 1 {
             return Err(DecodeError::from_cause(format_args!(
                 "expected one variant of {type_name}"
             )));
         }
-        let tag = self.read_item(minicbor::Decoder::u32)?;
+        let tag = match self.try_read_u32() {
+            Some(tag) => tag,
+            None => self.read_item(minicbor::Decoder::u32)?,
+        };
         self.source = if has_content { Source::Item } else { Source::Zero };
         match self.fallback_variant {
             _ if (tag as usize) < variant_count => Ok(tag),
@@ -230,6 +262,7 @@ impl<'de> Decoder<'de> {
     }
 
     /// Reads the next key of the current struct. Its tag must be at least `min_tag`.
+    #[inline]
     fn read_key(&mut self, min_tag: u32) -> Result<()> {
         if self.fields.unread_count == 0 {
             self.fields.input_tag = END_TAG;
