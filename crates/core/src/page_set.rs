@@ -17,6 +17,11 @@ use crate::{PageIndex, Result, decoded_size::add_page_set_blocks, error};
 pub struct PageSet(pub RoaringBitmap);
 
 impl PageSet {
+    /// Returns `None` unless each of `indexes` is greater than the previous one.
+    pub fn from_ascending(indexes: impl IntoIterator<Item = PageIndex>) -> Option<Self> {
+        RoaringBitmap::from_sorted_iter(indexes).ok().map(Self)
+    }
+
     /// Returns the serialized form.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
@@ -42,7 +47,8 @@ impl PageSet {
             let (first, last) = read_run(&mut input, previous_end)
                 .ok_or_else(|| error!(Corrupt, "malformed page set after index {previous_end}"))?;
             if first == last {
-                bitmap.insert(first);
+                // Runs ascend, and an append needs no search.
+                bitmap.try_push(first).map_err(|cause| error!(Corrupt, "page {first}: {cause}"))?;
             } else {
                 bitmap.insert_range(first..=last);
             }

@@ -30,6 +30,9 @@ use crate::{
     working_set::WorkingSet,
 };
 
+/// A byte of a record takes several times as long to open as a byte of the checkpoint.
+const RECORD_SIZE_DIVISOR: u64 = 8;
+
 /// The history that a replica follows. Pages of one identity are never used for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeIdentity {
@@ -131,7 +134,8 @@ impl PageCache {
         identity: Option<VolumeIdentity>,
         byte_limit: u64,
     ) -> Result<Self> {
-        let (journal, content) = Journal::open(store, "index", decode_content)?;
+        let (mut journal, content) = Journal::open(store, "index", decode_content)?;
+        journal.set_record_size_divisor(RECORD_SIZE_DIVISOR);
         let (mut state, records) = content.ok().flatten().unwrap_or_default();
         let page_file = store.open_file("pages")?;
         // A slot past the end of the file is a miss, and must not determine the slot table's size.

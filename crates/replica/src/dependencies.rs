@@ -110,6 +110,20 @@ fn select_requirements(
 }
 
 impl DependencyIndex {
+    /// Returns the index of `footprints`, each with the sequence of its entry.
+    pub fn from_footprints<'a>(footprints: impl Iterator<Item = (u64, &'a Footprint)>) -> Self {
+        let (mut writers, mut entries) = (Vec::new(), Vec::new());
+        let mut unbounded_entries = BTreeSet::new();
+        for (sequence, footprint) in footprints {
+            let keys = footprint.written_keys.iter();
+            writers.extend(keys.map(|&(key, is_used)| ((key, sequence), is_used)));
+            entries.push((sequence, footprint.requires_all));
+            unbounded_entries.extend(footprint.is_unbounded.then_some(sequence));
+        }
+        let (writers, entries) = (BTreeMap::from_iter(writers), BTreeMap::from_iter(entries));
+        Self { writers, entries, unbounded_entries }
+    }
+
     pub fn insert_write(&mut self, sequence: u64, footprint: &Footprint) {
         let keys = footprint.written_keys.iter();
         self.writers.extend(keys.map(|&(key, is_used)| ((key, sequence), is_used)));

@@ -3,7 +3,10 @@
 //! Invariant: the indexes are a function of the entries. Every change passes through
 //! [`Entries::insert_entry`] and [`Entries::remove_entry`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use lazypage_core::{Lsn, TransactionId, script::ScriptAccesses};
 use rustc_hash::FxHashMap;
@@ -62,7 +65,8 @@ pub(crate) struct Index {
     pub with_values: BTreeSet<(bool, u64)>,
     /// The sequences of a required entry, and of one that requires it.
     dependents: BTreeSet<(u64, u64)>,
-    pub dependencies: DependencyIndex,
+    /// Built at its first use, which is faster than an insertion for each key of a long outbox.
+    dependencies: OnceCell<DependencyIndex>,
     /// The sums of [`OutboxEntry::count_memory_bytes`] and of the extents in the file `outbox`.
     pub memory_bytes: u64,
     pub file_bytes: u64,
@@ -129,10 +133,13 @@ impl Index {
         }
         if is_added {
             self.sequences.insert(entry.get_id(), entry.sequence);
-            self.dependencies.insert_write(entry.sequence, &entry.footprint);
         } else {
             self.sequences.remove(&entry.get_id());
-            self.dependencies.remove_write(entry.sequence, &entry.footprint);
+        }
+        match self.dependencies.get_mut() {
+            Some(index) if is_added => index.insert_write(entry.sequence, &entry.footprint),
+            Some(index) => index.remove_write(entry.sequence, &entry.footprint),
+            None => {}
         }
     }
 }
@@ -140,9 +147,25 @@ impl Index {
 impl Entries {
     /// Builds the indexes of decoded entries.
     pub fn rebuild_index(&mut self) {
-        for (_, entry) in std::mem::take(&mut self.entries) {
+        self.index.sequences.reserve(self.entries.len());
+        // An entry is large, so it is moved only if it may replace another one.
+        let misplaced = self.entries.extract_if(.., |sequence, entry| {
+            let is_misplaced =
+                *sequence != entry.sequence || self.index.sequences.contains_key(&entry.get_id());
+            if !is_misplaced {
+                self.index.account_entry(entry, true);
+                self.last_sequence = self.last_sequence.max(entry.sequence);
+            }
+            is_misplaced
+        });
+        for (_, entry) in Vec::from_iter(misplaced) {
             self.insert_entry(entry);
         }
+    }
+
+    pub fn get_dependencies(&self) -> &DependencyIndex {
+        let footprints = self.entries.iter().map(|(sequence, entry)| (*sequence, &entry.footprint));
+        self.index.dependencies.get_or_init(|| DependencyIndex::from_footprints(footprints))
     }
 
     pub fn get_index(&self) -> &Index {

@@ -29,7 +29,7 @@ pub const FORMAT_VERSION: u32 = 4;
 const MAGIC: &[u8; 8] = b"lazypage";
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 24;
-/// Records may exceed the checkpoint's size by this much before the next checkpoint.
+/// Records may exceed their share of the checkpoint's size by this much before the next checkpoint.
 const CHECKPOINT_SLACK_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Journal {
@@ -40,6 +40,8 @@ pub(crate) struct Journal {
     length: u64,
     durable_length: u64,
     is_appendable: bool,
+    /// The records' share of the checkpoint's size, as a divisor.
+    record_size_divisor: u64,
 }
 
 /// The checkpoint and the records after it, as they are stored.
@@ -94,6 +96,7 @@ impl Journal {
             length: 0,
             durable_length: 0,
             is_appendable: false,
+            record_size_divisor: 1,
         };
         let content = journal.load_newest(&images, decode_content).map_err(|mut error| {
             journal.is_appendable = false;
@@ -138,9 +141,16 @@ impl Journal {
         self.length
     }
 
+    /// Limits the records to the checkpoint's size divided by `divisor`, apart from the slack.
+    pub fn set_record_size_divisor(&mut self, divisor: u64) {
+        self.record_size_divisor = divisor;
+    }
+
     /// Returns whether [`Self::write_checkpoint`] must precede the next append.
     pub fn needs_checkpoint(&self) -> bool {
-        !self.is_appendable || self.length > 2 * self.checkpoint_length + CHECKPOINT_SLACK_BYTES
+        let max_record_bytes =
+            self.checkpoint_length / self.record_size_divisor + CHECKPOINT_SLACK_BYTES;
+        !self.is_appendable || self.length > self.checkpoint_length + max_record_bytes
     }
 
     /// Durably replaces the content.

@@ -69,7 +69,7 @@ impl ReplicaState {
     ) -> impl Iterator<Item = TransactionId> {
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
         let iterate_writers = |key: u64, max_count: usize| {
-            let writers = index.dependencies.iterate_writers(key, sequence);
+            let writers = entries.get_dependencies().iterate_writers(key, sequence);
             writers.filter(|writer| index.live.contains(writer)).take(max_count)
         };
         let mut writers = BTreeSet::new();
@@ -80,7 +80,7 @@ impl ReplicaState {
         let has_final_keys = |entry: &OutboxEntry| {
             entry.mode != WriteMode::Script && entry.is_recorded && !entry.footprint.has_placeholder
         };
-        let unbounded = index.dependencies.get_unbounded_entries();
+        let unbounded = entries.get_dependencies().get_unbounded_entries();
         for set in [&index.keyless, &index.committed_without_local_run, unbounded] {
             let latest = set.range(..sequence).rev().take(MAX_UNKEYED_ENTRY_COUNT);
             let unkeyed = latest

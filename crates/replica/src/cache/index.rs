@@ -5,12 +5,10 @@
 //! LSN. Entries that follow the replica share one verified LSN, so applying a summary costs time
 //! for the changed pages, not for the resident ones.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{borrow::Cow, collections::BTreeMap};
 
 use lazypage_core::{Lsn, PageIndex, PageSet, wire::HeldPages};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::version_map::{PageVersion, VersionMap};
@@ -44,7 +42,7 @@ pub(super) struct Index {
     shared_count: usize,
     /// The entries with `Validity::Until`, and an upper bound of their LSNs.
     #[serde(skip)]
-    unshared_keys: BTreeSet<PageVersion>,
+    unshared_keys: FxHashSet<PageVersion>,
     #[serde(skip)]
     max_unshared_lsn: Lsn,
     /// The owner of each slot of the page file.
@@ -58,15 +56,31 @@ impl Index {
     /// Rebuilds the fields that are not stored. Drops each entry that fails `is_stored`, or whose
     /// slot already has an owner.
     pub fn rebuild_slots(&mut self, is_stored: impl Fn(&Entry) -> bool) {
-        let mut entries: Vec<_> = self.entries.iter().map(|(key, &entry)| (key, entry)).collect();
-        entries.sort_unstable_by_key(|(_, entry)| entry.slot);
-        for (key, entry) in entries {
-            if is_stored(&entry) && entry.slot as usize >= self.slot_owners.len() {
-                self.register_entry(key, entry);
-            } else {
-                self.entries.remove(key);
+        let (mut dropped_keys, mut unshared_keys) = (Vec::new(), Vec::new());
+        self.slot_owners.reserve(self.entries.len());
+        for (key, entry) in self.entries.iter() {
+            let slot = entry.slot as usize;
+            if !is_stored(entry) || self.slot_owners.get(slot).is_some_and(Option::is_some) {
+                dropped_keys.push(key);
+                continue;
             }
+            if slot >= self.slot_owners.len() {
+                self.slot_owners.resize(slot + 1, None);
+            }
+            self.slot_owners[slot] = Some(key);
+            self.use_count = self.use_count.max(entry.last_use);
+            match entry.validity {
+                Validity::Until(lsn) => self.max_unshared_lsn = self.max_unshared_lsn.max(lsn),
+                Validity::Shared => self.shared_count += 1,
+                Validity::Superseded(_) => {}
+            }
+            unshared_keys.extend(matches!(entry.validity, Validity::Until(_)).then_some(key));
         }
+        dropped_keys.into_iter().for_each(|key| _ = self.entries.remove(key));
+        self.unshared_keys = FxHashSet::from_iter(unshared_keys);
+        let slots = (0..).zip(&self.slot_owners);
+        self.free_slots =
+            slots.filter(|(_, owner)| owner.is_none()).map(|(slot, _)| slot).collect();
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -109,19 +123,17 @@ impl Index {
 
     /// Moves `key` between the derived collections, for a change of its validity.
     fn account_validity(&mut self, key: PageVersion, old: Option<Validity>, new: Option<Validity>) {
-        match old {
-            Some(Validity::Until(_)) => _ = self.unshared_keys.remove(&key),
-            Some(Validity::Shared) => self.shared_count -= 1,
+        match (old, new) {
+            (Some(Validity::Until(_)), Some(Validity::Until(_))) => {}
+            (Some(Validity::Until(_)), _) => _ = self.unshared_keys.remove(&key),
+            (_, Some(Validity::Until(_))) => _ = self.unshared_keys.insert(key),
             _ => {}
         }
-        match new {
-            Some(Validity::Until(lsn)) => {
-                self.unshared_keys.insert(key);
-                self.max_unshared_lsn = self.max_unshared_lsn.max(lsn);
-            }
-            Some(Validity::Shared) => self.shared_count += 1,
-            _ => {}
+        if let Some(Validity::Until(lsn)) = new {
+            self.max_unshared_lsn = self.max_unshared_lsn.max(lsn);
         }
+        self.shared_count += usize::from(new == Some(Validity::Shared));
+        self.shared_count -= usize::from(old == Some(Validity::Shared));
     }
 
     fn set_validity(&mut self, key: PageVersion, validity: Validity) {
@@ -131,14 +143,12 @@ impl Index {
         }
     }
 
-    /// Extends `key` to `lsn`, unless its page `is_changed` since the entry was verified.
-    fn extend_entry(&mut self, key: PageVersion, is_changed: bool, lsn: Lsn) {
-        match self.get_verified_lsn(key).filter(|&verified_lsn| verified_lsn < lsn) {
-            Some(verified_lsn) if is_changed => {
-                self.set_validity(key, Validity::Superseded(verified_lsn));
-            }
-            Some(_) => self.set_validity(key, Validity::Until(lsn)),
-            None => {}
+    /// Extends `key` from `verified_lsn` to `lsn`, unless its page `is_changed` since then.
+    fn extend_entry(&mut self, key: PageVersion, verified_lsn: Lsn, is_changed: bool, lsn: Lsn) {
+        if verified_lsn < lsn {
+            let validity =
+                if is_changed { Validity::Superseded(verified_lsn) } else { Validity::Until(lsn) };
+            self.set_validity(key, validity);
         }
     }
 
@@ -157,11 +167,6 @@ impl Index {
         let previous_owner = self.slot_owners.get(entry.slot as usize).copied().flatten();
         previous_owner.into_iter().chain([key]).for_each(|replaced| self.remove(replaced));
         self.entries.insert(key, entry);
-        self.register_entry(key, entry);
-    }
-
-    /// Adds an entry to the fields that are not stored.
-    fn register_entry(&mut self, key: PageVersion, entry: Entry) {
         let slot = entry.slot as usize;
         if slot >= self.slot_owners.len() {
             self.free_slots.insert_range(self.slot_owners.len() as u32..entry.slot);
@@ -224,8 +229,9 @@ impl Index {
     pub fn apply_revalidation(&mut self, held: &[HeldPages], changed: &PageSet, lsn: Lsn) {
         for group in held {
             for index in self.narrow_to_resident(&group.pages).iter() {
-                if let Some((key, _)) = self.find_visible(index, group.lsn) {
-                    self.extend_entry(key, changed.contains(index), lsn);
+                if let Some((key, entry)) = self.find_visible(index, group.lsn) {
+                    let verified_lsn = self.resolve_lsn(entry.validity);
+                    self.extend_entry(key, verified_lsn, changed.contains(index), lsn);
                 }
             }
         }
@@ -240,7 +246,7 @@ impl Index {
                 if let Some((key, entry)) = self.entries.find_newest(index, self.shared_lsn)
                     && entry.validity == Validity::Shared
                 {
-                    self.extend_entry(key, true, until);
+                    self.extend_entry(key, self.shared_lsn, true, until);
                 }
             }
             self.shared_lsn = until;
@@ -251,11 +257,14 @@ impl Index {
             if verified_lsn == since && self.shared_lsn == until && !changed.contains(key.0) {
                 self.set_validity(key, Validity::Shared);
             } else {
-                self.extend_entry(key, changed.contains(key.0), until);
+                self.extend_entry(key, verified_lsn, changed.contains(key.0), until);
             }
         }
+        // Each sync iterates over the set, which takes time in proportion to its capacity.
+        self.unshared_keys.shrink_to(4 * self.unshared_keys.len());
     }
 
+    /// Iterates in no particular order.
     fn iterate_unshared(&self) -> impl Iterator<Item = (PageVersion, Lsn)> {
         self.unshared_keys.iter().filter_map(|&key| Some((key, self.get_verified_lsn(key)?)))
     }

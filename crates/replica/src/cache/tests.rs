@@ -1,4 +1,4 @@
-//! Index journals that have valid checksums and inconsistent content.
+//! The opening of index journals, also of those with valid checksums and inconsistent content.
 
 use super::*;
 use crate::MemoryStore;
@@ -77,5 +77,41 @@ fn record_with_all_page_indexes_is_applied_to_the_resident_pages() {
         // Each lookup of a revalidation advances the use count.
         assert!(cache.state.index.advance_use_count() <= 3);
         assert_eq!([0, 1].map(|index| cache.contains_page(index, 2)), [true, false]);
+    }
+}
+
+#[test]
+fn reopening_rebuilds_the_derived_fields_and_replays_few_records() {
+    const PAGE_COUNT: u32 = 4000;
+    let store = MemoryStore::default();
+    let mut cache = PageCache::open(&store, None, 1 << 30).unwrap();
+    let create_page = |index, version| Page { index, version, content: PAGE.to_vec().into() };
+    let pages = Vec::from_iter((0..PAGE_COUNT).map(|index| create_page(index, 1)));
+    cache.insert_pages(&pages, 1).unwrap();
+    for lsn in 2..400 {
+        let index = lsn as u32 * 7919 % PAGE_COUNT;
+        let changed = PageSet::from_iter([index]);
+        let held = cache.describe_held(&(index / 2..index + 1).step_by(9).collect(), lsn);
+        cache.apply_revalidation(held, changed.clone(), lsn);
+        if lsn % 3 == 0 {
+            cache.apply_summary(lsn - 3, lsn, changed);
+        }
+        cache.insert_pages(&[create_page(index, lsn)], lsn).unwrap();
+        let checkpoint_bytes = lazypage_core::format::encode_value(&cache.state).len() as u64;
+        assert!(cache.journal.get_length() < checkpoint_bytes * 9 / 8 + (20 << 10), "LSN {lsn}");
+        if lsn % 130 != 0 {
+            continue;
+        }
+        // Only a checkpoint stores a removal.
+        cache.remove_hidden_versions(lsn);
+        cache.write_checkpoint().unwrap();
+        let describe_cache = |cache: &mut PageCache| {
+            let slots = cache.state.index.find_free_slots(100);
+            let unshared = cache.list_pages_after(Some(lsn - 2), usize::MAX);
+            let held = cache.describe_held(&(0..PAGE_COUNT).collect(), lsn);
+            (slots, unshared, held, cache.find_oldest_unverified(lsn), cache.get_page_count())
+        };
+        let mut reopened = PageCache::open(&store, None, 1 << 30).unwrap();
+        assert_eq!(describe_cache(&mut reopened), describe_cache(&mut cache), "LSN {lsn}");
     }
 }

@@ -2,14 +2,21 @@
 //!
 //! Searching one ordered map was the largest cost of a resident read, after the system call.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, hash_map},
+    marker::PhantomData,
+};
 
 use lazypage_core::{Lsn, PageIndex};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
 /// A page index and the LSN that wrote it.
 pub(super) type PageVersion = (PageIndex, Lsn);
+
+/// Decoding reserves memory for at most this many pages before it has read them.
+const MAX_RESERVED_PAGE_COUNT: usize = 1 << 18;
 
 /// Invariant: a page is in `older` only if `newest` has a higher version of it.
 pub(super) struct VersionMap<T> {
@@ -48,12 +55,22 @@ impl<T> VersionMap<T> {
 
     /// Adds a version, or replaces its value.
     pub fn insert(&mut self, (index, version): PageVersion, value: T) {
-        let displaced = match self.newest.get(&index) {
-            Some((newest_version, _)) if *newest_version > version => Some((version, value)),
-            _ => self.newest.insert(index, (version, value)),
+        let newest = match self.newest.entry(index) {
+            hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
+            hash_map::Entry::Vacant(vacant) => {
+                vacant.insert((version, value));
+                return;
+            }
         };
-        let displaced = displaced.filter(|(version, _)| *version != self.newest[&index].0);
-        self.older.extend(displaced.map(|(version, value)| ((index, version), value)));
+        let (version, value) = match version.cmp(&newest.0) {
+            Ordering::Less => (version, value),
+            Ordering::Equal => {
+                newest.1 = value;
+                return;
+            }
+            Ordering::Greater => std::mem::replace(newest, (version, value)),
+        };
+        self.older.insert((index, version), value);
     }
 
     pub fn remove(&mut self, key: PageVersion) -> Option<T> {
@@ -91,10 +108,26 @@ impl<T: Serialize> Serialize for VersionMap<T> {
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for VersionMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let items = Vec::<(PageVersion, T)>::deserialize(deserializer)?;
-        let mut map = Self::default();
-        map.newest.reserve(items.len());
-        items.into_iter().for_each(|(key, value)| map.insert(key, value));
+        deserializer.deserialize_seq(ItemVisitor(PhantomData))
+    }
+}
+
+/// Inserts each item as it is decoded. A list of all items would double the memory of an opening.
+struct ItemVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> de::Visitor<'de> for ItemVisitor<T> {
+    type Value = VersionMap<T>;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a sequence of page versions")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+        let mut map = VersionMap::default();
+        map.newest.reserve(items.size_hint().unwrap_or(0).min(MAX_RESERVED_PAGE_COUNT));
+        while let Some((key, value)) = items.next_element()? {
+            map.insert(key, value);
+        }
         Ok(map)
     }
 }

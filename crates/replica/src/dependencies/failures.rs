@@ -68,7 +68,7 @@ impl ReplicaState {
         let is_unreported = |sequence| {
             index.unreported.contains(&sequence) && !is_unrelated(entries.get_entry(sequence))
         };
-        entry.add_requirements(index.dependencies.find_writers(
+        entry.add_requirements(entries.get_dependencies().find_writers(
             u64::MAX,
             &named_keys,
             is_unreported,
@@ -77,7 +77,11 @@ impl ReplicaState {
         let is_accepted = |sequence| {
             is_unreported(sequence) && !self.is_claimed(entries.get_entry(sequence).get_id())
         };
-        entry.add_requirements(index.dependencies.find_writers(u64::MAX, &used_keys, is_accepted));
+        entry.add_requirements(entries.get_dependencies().find_writers(
+            u64::MAX,
+            &used_keys,
+            is_accepted,
+        ));
         // A write without a recording has no keys, although it may have shown rowids.
         let values = std::cell::LazyCell::new(|| script.as_deref().map(NamedValues::new));
         let named = entries.select_entries(index.unreported.iter()).filter(|earlier| {

@@ -104,7 +104,8 @@ impl ReplicaState {
                 && !entry.has_converted_requirement(earlier)
         };
         let footprint = (&entry.footprint, &used_keys[..]);
-        let required = index.dependencies.find_requirements(entry.sequence, footprint, is_visible);
+        let required =
+            entries.get_dependencies().find_requirements(entry.sequence, footprint, is_visible);
         entry.add_requirements(required);
     }
 
