@@ -28,7 +28,6 @@ mod unique_values;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
@@ -52,7 +51,6 @@ use self::rowids::{SEQUENCE_TABLE, check_autoincrement_counters, may_get_rowid_f
 use self::schema::Schema;
 use self::script::{ScriptInputs, record_best_script};
 use self::table::{COLUMNS_SQL, Table};
-use self::target::Target;
 use crate::row_log::{LoggedStatement, TransactionLog};
 use crate::words::rename_schemas;
 use crate::write_statement::WriteStatement;
@@ -73,8 +71,6 @@ pub struct Commit<'a> {
     pub settings: Settings,
     pub overrides: Overrides,
     pub temporary_view_names: BTreeSet<String>,
-    /// A cache, by table name.
-    pub targets: RefCell<BTreeMap<String, Rc<Target>>>,
 }
 
 impl Commit<'_> {

@@ -27,8 +27,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::DeviceFile;
 
-/// A larger script costs a second fsync, and no memory. The extension's COMMIT of one row needs 2 KiB.
-const MAX_JOURNAL_SCRIPT_BYTES: usize = 2560;
+/// A larger script costs a second fsync, and no memory. Behind 64 queued writes, the extension's COMMIT
+/// of one row needs 3 KiB.
+const MAX_JOURNAL_SCRIPT_BYTES: usize = 3584;
 /// A larger skeleton is staged too.
 const MAX_INLINE_SKELETON_BYTES: usize = 2 * LARGE_PARAMETER_BYTES;
 const COPY_BUFFER_BYTES: u64 = 1 << 20;

@@ -184,11 +184,13 @@ impl<'a> Comparison<'a> {
         let mut pages = PageSet::default();
         let mut level = vec![root];
         while !level.is_empty() {
-            for &number in &level {
-                if number == 0 || !pages.insert(number - 1) {
-                    return Err(describe_malformed_page(root));
-                }
-            }
+            // Hundreds of children are sorted and appended faster than they are inserted.
+            level.sort_unstable();
+            let indexes = level.iter().map(|number| number.wrapping_sub(1));
+            let level_pages = PageSet::from_ascending(indexes)
+                .filter(|level_pages| level[0] != 0 && level_pages.is_disjoint(&pages))
+                .ok_or_else(|| describe_malformed_page(root))?;
+            pages.0 |= level_pages.0;
             level.retain(|&number| self.is_accessed(number));
             for number in std::mem::take(&mut level) {
                 let page = TreePage::new(number, self.read_page(number, version)?);

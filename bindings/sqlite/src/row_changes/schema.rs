@@ -1,10 +1,13 @@
 //! The objects of a volume.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazypage_client::{Replica, Value};
 use lazypage_core::{PageSet, Result, bail};
+use parking_lot::Mutex;
 
+use super::target::Target;
 use crate::words::{Names, has_keyword, has_subquery, split_before};
 
 const BUILTIN_MODULES: [&str; 6] = ["fts3", "fts4", "fts5", "rtree", "rtree_i32", "geopoly"];
@@ -37,6 +40,8 @@ pub struct Schema {
     /// The table and the SQL of each trigger.
     pub triggers: Vec<(String, String)>,
     pub trigger_names: Vec<String>,
+    /// A cache, by table name.
+    pub(super) targets: Mutex<BTreeMap<String, Arc<Target>>>,
 }
 
 impl Schema {

@@ -1,7 +1,7 @@
 //! The constraints of a table, as far as they decide what a statement on it reads.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use lazypage_client::{Value, params};
 use lazypage_core::Result;
@@ -103,10 +103,10 @@ fn read_target(commit: &Commit, name: &str) -> Result<Target> {
 }
 
 impl Commit<'_> {
-    pub(super) fn load_target(&self, name: &str) -> Result<Rc<Target>> {
-        let mut targets = self.targets.borrow_mut();
+    pub(super) fn load_target(&self, name: &str) -> Result<Arc<Target>> {
+        let mut targets = self.schema.targets.lock();
         if !targets.contains_key(name) {
-            targets.insert(name.to_owned(), Rc::new(read_target(self, name)?));
+            targets.insert(name.to_owned(), Arc::new(read_target(self, name)?));
         }
         Ok(targets[name].clone())
     }

@@ -22,7 +22,7 @@ use crate::write_statement::{Verb, WriteStatement};
 /// The write cursors of one statement on an ordinary table.
 pub struct TableWrite<'a> {
     pub table_name: &'a str,
-    pub target: Rc<Target>,
+    pub target: Arc<Target>,
     pub verb: Verb,
     /// Includes the columns whose values it can change.
     pub assigned_columns: Names,
