@@ -4,6 +4,7 @@
 //! The result is only a hint. If the server runs something else, or fails on a table that only this
 //! connection has, the pages are fetched by index.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazypage_client::{RunningQuery, Script, Statement, Value};
@@ -12,10 +13,13 @@ use lazypage_core::page::compute_checksum;
 use crate::attachments::Attachments;
 use crate::bound_sql::BoundSql;
 use crate::connection::ConnectionState;
-use crate::words::rename_schemas;
+use crate::row_log::RowLog;
+use crate::words::{Names, rename_schemas};
 
 /// A longer parameter counts as NULL.
-const MAX_PARAMETER_BYTES: usize = 1 << 20;
+pub const MAX_PARAMETER_BYTES: usize = 1 << 20;
+/// The limit of each log that exists only for these hints.
+pub const MAX_EARLIER_BYTES: usize = 4 << 20;
 const MAX_REMEMBERED_QUERY_COUNT: usize = 16;
 
 /// Reports each running statement of one connection once.
@@ -26,11 +30,15 @@ pub struct QueryFinder {
     reported_queries: Vec<u64>,
     /// The number of logged statements that have been considered as earlier ones.
     logged_count: usize,
+    /// See [`crate::created_tables::CreatedTables::list_new_statements`].
+    reported_numbers: BTreeMap<String, u64>,
 }
 
 /// Returns `text` as a statement on the volume that is `schema_name` in its connection.
-fn build_statement(text: &BoundSql, schema_name: &str) -> Option<Statement> {
-    text.bind_parameters(&rename_schemas(&text.sql, schema_name), |parameter| {
+fn build_statement(text: &BoundSql, schema_name: &str, log: Option<&RowLog>) -> Option<Statement> {
+    let sql = log.map(|log| log.created_tables.remove_temporary_keywords(&text.sql));
+    let sql = rename_schemas(sql.as_deref().unwrap_or(&text.sql), schema_name);
+    text.bind_parameters(&sql, |parameter| {
         Some(parameter.restore_value([].iter()).unwrap_or(Value::Null))
     })
 }
@@ -38,13 +46,15 @@ fn build_statement(text: &BoundSql, schema_name: &str) -> Option<Statement> {
 impl QueryFinder {
     /// `name_address` identifies the volume among the databases of `connection`.
     pub fn new(connection: Arc<ConnectionState>, name_address: usize) -> Self {
-        Self { connection, name_address, reported_queries: Vec::new(), logged_count: 0 }
+        let (reported_queries, logged_count, reported_numbers) = Default::default();
+        Self { connection, name_address, reported_queries, logged_count, reported_numbers }
     }
 
     /// Call it when the volume gets another reader.
     pub fn forget_queries(&mut self) {
         self.reported_queries.clear();
         self.logged_count = 0;
+        self.reported_numbers.clear();
     }
 
     /// Returns a running statement that is not yet reported, with the writes since the previous one.
@@ -65,17 +75,35 @@ impl QueryFinder {
             Attachments::read(connection, self.name_address).ok()?.volume.get_name().to_string();
         let counters = Some(connection.get_counters());
         let text = BoundSql { counters, ..statement.read_bound_sql(MAX_PARAMETER_BYTES) };
-        let script =
-            Script { statements: vec![build_statement(&text, &schema_name)?], ..Script::default() };
-
-        let row_log = self.connection.row_log.try_lock();
-        let logged = row_log.as_ref().map_or(&[][..], |log| log.list_finished_statements());
-        let writes = logged.iter().skip(self.logged_count);
-        let earlier_statements = (writes
-            .filter(|write| write.is_outer_write && !write.has_no_effect))
-        .filter_map(|write| build_statement(&write.text, &schema_name))
-        .collect();
-        self.logged_count = logged.len();
+        let state = self.connection.clone();
+        let row_log = state.row_log.try_lock();
+        let convert_text = |text| build_statement(text, &schema_name, row_log.as_deref());
+        let script = Script { statements: vec![convert_text(&text)?], ..Script::default() };
+        let earlier = row_log.iter().flat_map(|log| self.list_earlier_statements(log, &text.sql));
+        let earlier_statements = earlier.filter_map(convert_text).collect();
         Some(RunningQuery { script, earlier_statements })
+    }
+
+    /// Returns the statements that can change what `sql` reads, and that were not returned before.
+    fn list_earlier_statements<'a>(&mut self, log: &'a RowLog, sql: &str) -> Vec<&'a BoundSql> {
+        let (logged, created_tables) = (log.list_finished_statements(), &log.created_tables);
+        let (mut names, mut writes, mut previous_sql) = (Names::from_sql(sql), Vec::new(), sql);
+        for (index, write) in logged.iter().enumerate().skip(self.logged_count) {
+            if write.is_outer_write
+                && !write.has_no_effect
+                && created_tables.parse_temporary_write(&write.text.sql).is_none()
+            {
+                if std::mem::replace(&mut previous_sql, &write.text.sql) != &*write.text.sql {
+                    names.add_sql(&write.text.sql);
+                }
+                writes.push((index, write.long_text.as_deref().unwrap_or(&write.text)));
+            }
+        }
+        self.logged_count = logged.len();
+        let mut statements = created_tables.list_new_statements(names, &mut self.reported_numbers);
+        statements.append(&mut writes);
+        // The sort is stable, so a statement of a created table precedes the write with its index.
+        statements.sort_by_key(|(log_index, _)| *log_index);
+        statements.into_iter().map(|(_, text)| text).collect()
     }
 }

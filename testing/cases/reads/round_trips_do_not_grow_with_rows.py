@@ -159,6 +159,63 @@ for (name, (earlier, condition, parameters)), template in itertools.product(
         f"{name}: {template}", open_interface, [*earlier, *logging, create_step(sql, *parameters)]
     )
 
+
+def list_extension_filters() -> dict[str, tuple[list[Step], str]]:
+    """Returns the earlier steps and the table of each further way to name the rows in the extension."""
+    create_picked = create_step("CREATE TEMP TABLE picked(id INTEGER PRIMARY KEY)")
+    insertions = [create_step("INSERT INTO picked VALUES (?)", job_id) for job_id in JOB_IDS]
+    from_json = "SELECT value FROM json_each(?)"
+    padded_ids = json.dumps(JOB_IDS, indent=100)
+    next_transaction = [create_step("COMMIT"), create_step("BEGIN")]
+    return {
+        "a write with a long parameter": (
+            [create_step(f"INSERT INTO chosen {from_json}", padded_ids)],
+            "chosen",
+        ),
+        "a table of the transaction": (
+            [create_step("CREATE TABLE IF NOT EXISTS picked(id INTEGER PRIMARY KEY)"), *insertions],
+            "picked",
+        ),
+        "a temporary table": ([create_picked, *insertions], "temp.picked"),
+        "a temporary table behind a write": (
+            [create_step("INSERT INTO log VALUES (1)"), create_picked, *insertions],
+            "picked",
+        ),
+        "a temporary table of an earlier transaction": (
+            [
+                create_picked,
+                create_step("INSERT INTO picked VALUES (?)", JOB_IDS[0]),
+                create_step("DELETE FROM picked"),
+                *insertions,
+                *next_transaction,
+            ],
+            "picked",
+        ),
+        "a temporary view of a temporary table": (
+            [
+                create_step(f"CREATE TABLE temp.[picked ids] AS {from_json}", padded_ids),
+                create_step('CREATE TEMPORARY VIEW picked AS SELECT * FROM temp."picked ids"'),
+                create_step("CREATE TEMP TABLE job_by_owner AS SELECT 'is never sent'"),
+            ],
+            "picked",
+        ),
+        "a temporary table of a query": (
+            [
+                create_step(
+                    "CREATE TEMP TABLE picked AS SELECT id + counter FROM job WHERE owner = 1000"
+                )
+            ],
+            "picked",
+        ),
+    }
+
+
+for name, (earlier, table) in list_extension_filters().items():
+    # The alias has the name of the temporary schema.
+    sql = "SELECT temp.id, name FROM job AS temp JOIN site ON site.id = temp.site_id"
+    check_steps(name, open_extension, [*earlier, create_step(f"{sql} WHERE temp.id IN {table}")])
+    reference.execute("DROP TABLE IF EXISTS temp.picked")
+
 UPDATE = "UPDATE job SET counter = counter + 1 WHERE id = ?"
 total = create_step("SELECT sum(counter) FROM job WHERE owner = 1000")
 rows = [(job_id,) for job_id in JOB_IDS]
