@@ -28,6 +28,8 @@ struct Heartbeats {
     by_node: BTreeMap<NodeId, (Instant, NodeStatus)>,
     /// When a heartbeat last reported a serving leader of each group.
     leader_times: BTreeMap<GroupId, Instant>,
+    /// When each node was last observed to be dead, within `dead_node_timeout`.
+    dead_times: BTreeMap<NodeId, Instant>,
 }
 
 impl Heartbeats {
@@ -36,6 +38,26 @@ impl Heartbeats {
     fn get_leaderless_duration(&self, group_id: GroupId) -> Duration {
         let time = self.leader_times.get(&group_id).or(self.serving_since.as_ref().map(|it| &it.1));
         time.map(Instant::elapsed).unwrap_or_default()
+    }
+
+    /// Counts a returned node as dead for up to `timeout`, while another node of its zone is dead. It would
+    /// otherwise get the replicas and leaderships of a node that is only a little slower to start.
+    fn defer_partial_zone_return(
+        &mut self,
+        topology: &Topology,
+        observation: &mut Observation,
+        timeout: Duration,
+    ) {
+        let has_replica = |id: &NodeId| topology.groups.values().any(|it| it.has_host(*id));
+        let dead_hosts = observation.dead_nodes.iter().copied().filter(has_replica).collect();
+        self.dead_times.retain(|_, time| time.elapsed() < timeout);
+        for &node_id in self.dead_times.keys() {
+            if topology.has_zone_peer(node_id, &dead_hosts) {
+                observation.live_nodes.remove(&node_id);
+                observation.dead_nodes.insert(node_id);
+            }
+        }
+        self.dead_times.extend(dead_hosts.into_iter().map(|node_id| (node_id, Instant::now())));
     }
 }
 
@@ -205,7 +227,7 @@ impl Controller {
         let start_limits =
             self.move_pacer.lock().compute_start_limits(topology, utilizations, Instant::now());
         let mut observation = Observation { start_limits, ..Observation::default() };
-        let Some(heartbeats) = self.lock_heartbeats() else { return observation };
+        let Some(mut heartbeats) = self.lock_heartbeats() else { return observation };
         for (&group_id, assignment) in &topology.groups {
             let Some(version) = assignment.moving_since else { continue };
             let Some((leader, report)) = status.find_leader(group_id) else {
@@ -231,6 +253,11 @@ impl Controller {
                 observation.dead_nodes.insert(node_id);
             }
         }
+        heartbeats.defer_partial_zone_return(
+            topology,
+            &mut observation,
+            self.config.dead_node_timeout,
+        );
         observation
     }
 

@@ -139,8 +139,11 @@ fn build_address(id: NodeId) -> NodeAddress {
 
 impl Fixture {
     async fn bootstrap_nodes(node_count: u64) -> Self {
-        let cluster = TestCluster::start(8).await;
-        let initial_nodes = (1..=node_count).map(build_address).collect();
+        Self::bootstrap_addresses((1..=node_count).map(build_address).collect()).await
+    }
+
+    async fn bootstrap_addresses(initial_nodes: Vec<NodeAddress>) -> Self {
+        let (cluster, node_count) = (TestCluster::start(8).await, initial_nodes.len() as u64);
         let fixture =
             Self { cluster, registry: Arc::default(), initial_nodes, load: Default::default() };
         for node_id in 1..=node_count {
@@ -187,7 +190,8 @@ impl Fixture {
 
     async fn start_node_with_max_version(&self, node_id: NodeId, max_version: u32) {
         self.crash_node(node_id).await;
-        let addresses = [&self.initial_nodes[..], &[build_address(node_id)]].concat();
+        let mut addresses = self.initial_nodes.clone();
+        addresses.extend((node_id > addresses.len() as u64).then(|| build_address(node_id)));
         self.start_service(
             self.cluster.restart_node(node_id).await,
             Directory::open_with_max_version(None, &addresses, max_version),
@@ -273,6 +277,37 @@ async fn dead_node_is_replaced_and_rejoins_when_it_returns() {
     fixture.start_node(1).await;
     fixture.wait_for_balance((1..=4).collect()).await;
     assert!(fixture.finish_load().await < Duration::from_secs(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_node_of_a_returning_zone_waits_for_the_second_and_then_replaces_it() {
+    let add_zone =
+        |id: NodeId| NodeAddress { zone: Some((id % 3).to_string()), ..build_address(id) };
+    let fixture = Fixture::bootstrap_addresses((1..=6).map(add_zone).collect()).await;
+    fixture.wait_for_balance((1..=6).collect()).await;
+    let list_shards = || {
+        let topology = fixture.get_node(1).directory.get_topology();
+        let shards = topology.groups.range(..SHARD_COUNT);
+        Vec::from_iter(shards.map(|(_, it)| (it.replicas.clone(), it.default_leader)))
+    };
+    let initial_shards = list_shards();
+    for does_second_return in [true, false] {
+        fixture.crash_node(2).await;
+        fixture.crash_node(5).await;
+        sleep(Duration::from_secs(40)).await;
+        let outage_shards = list_shards();
+        fixture.start_node(2).await;
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(list_shards(), outage_shards);
+        if does_second_return {
+            fixture.start_node(5).await;
+            sleep(Duration::from_secs(3)).await;
+            assert_eq!(list_shards(), initial_shards);
+            fixture.wait_for_balance((1..=6).collect()).await;
+        }
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(list_shards().iter().all(|(replicas, _)| replicas.contains(&2)));
 }
 
 #[tokio::test(start_paused = true)]
