@@ -5,6 +5,7 @@ mod commands;
 mod context;
 mod interruption;
 mod logging;
+mod memory_setup;
 mod output;
 
 use std::process::ExitCode;
@@ -41,6 +42,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == lazypage_node::WORKER_COMMAND) {
+        memory_setup::purge_whole_huge_pages();
         // A node starts its workers so, and reports the exit status of one that fails.
         let Err(_) = lazypage_node::run_sql_worker();
         return ExitCode::FAILURE;

@@ -23,9 +23,10 @@ use lazypage_core::{
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, runtime::Runtime};
 
-use super::server::{configure_allocator, listen_for_shutdown};
+use super::server::listen_for_shutdown;
 use crate::{
     context::GlobalArguments,
+    memory_setup::{MemoryPages, configure_server_memory},
     output::{Report, format_time},
 };
 
@@ -109,7 +110,7 @@ impl ClusterSource for Cluster {
 
 pub fn run_backup_command(global: &GlobalArguments, command: BackupCommand) -> Result<Report> {
     // With huge pages, each of the copying threads would keep several megabytes.
-    configure_allocator();
+    configure_server_memory(MemoryPages::Small);
     let runtime = Runtime::new()?;
     let result = match command {
         BackupCommand::Run(arguments) => copy_cluster(&runtime, global, &arguments),

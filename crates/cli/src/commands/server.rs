@@ -8,7 +8,10 @@ use lazypage_cluster::{Deployment, NodeConfig, Role, StoreConfig, read_toml_file
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::output::Report;
+use crate::{
+    memory_setup::{MemoryPages, configure_server_memory},
+    output::Report,
+};
 
 const MAX_OPEN_FILE_COUNT: u64 = 1 << 20;
 
@@ -43,7 +46,8 @@ pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Resu
     if let Some(config) = node_config.as_ref().filter(|_| arguments.bootstrap) {
         bootstrap_empty_node(config)?;
     }
-    run_server(async {
+    let pages = if node_config.is_some() { MemoryPages::Huge } else { MemoryPages::Small };
+    run_server(pages, async {
         let (node_stopped_sender, node_stopped) = tokio::sync::oneshot::channel::<()>();
         let (node_shutdown, store_shutdown) = (listen_for_shutdown()?, listen_for_shutdown()?);
         let serve_node = async {
@@ -98,7 +102,9 @@ pub fn load_node_config(config_path: &Path) -> Result<NodeConfig> {
 
 pub fn run_node_command(config_path: &Path) -> Result<Report> {
     let config = load_node_config(config_path)?;
-    run_server(async { lazypage_node::run_node(config, listen_for_shutdown()?).await })
+    run_server(MemoryPages::Huge, async {
+        lazypage_node::run_node(config, listen_for_shutdown()?).await
+    })
 }
 
 pub fn run_store_command(config_path: &Path) -> Result<Report> {
@@ -106,15 +112,17 @@ pub fn run_store_command(config_path: &Path) -> Result<Report> {
     let directory = config_path.with_file_name("");
     config.data_dir = directory.join(&config.data_dir);
     config.key_dir = directory.join(&config.key_dir);
-    run_server(async { Ok(lazypage_store::run_store(config, listen_for_shutdown()?).await?) })
+    run_server(MemoryPages::Small, async {
+        Ok(lazypage_store::run_store(config, listen_for_shutdown()?).await?)
+    })
 }
 
-fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {
+fn run_server(pages: MemoryPages, server: impl Future<Output = Result<()>>) -> Result<Report> {
     // The usual soft limit of 1,024 is below the number of HTTPS connections that a node serves.
     if let Err(error) = rlimit::increase_nofile_limit(MAX_OPEN_FILE_COUNT) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    configure_allocator();
+    configure_server_memory(pages);
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
@@ -132,19 +140,4 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
             _ = interrupt.recv() => {}
         }
     })
-}
-
-/// Keeps resident memory near the size of the heap, with few page faults (journal/decisions/node-memory.md).
-pub fn configure_allocator() {
-    /// `mi_option_purge_delay` of mimalloc.h, which the bindings do not name.
-    const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-    /// Memory that a flush frees is used again before it is returned to the kernel.
-    const PURGE_DELAY_MS: libc::c_long = 10_000;
-    // SAFETY: these operations take only integers, and no other thread has been started.
-    unsafe {
-        libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS);
-        // The kernel would keep merging the returned ranges into huge pages again.
-        #[cfg(target_os = "linux")]
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
-    }
 }

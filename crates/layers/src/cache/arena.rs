@@ -78,7 +78,7 @@ impl PageArena {
     fn allocate_frames(&self, frame_count: usize) -> Option<FrameIndex> {
         let mut free = self.free_frames.lock();
         free.frame_count = free.frame_count.checked_sub(frame_count)?;
-        let mut first_frame = 0;
+        let (mut first_frame, first_unused_frame) = (0, free.first_unused_frame);
         for _ in 0..frame_count {
             let is_unused = free.first_frame == 0;
             let frame = if is_unused { free.first_unused_frame } else { free.first_frame };
@@ -86,6 +86,9 @@ impl PageArena {
             free.first_frame = self.frames.get_header(frame).next_frame.swap(first_frame, Relaxed);
             first_frame = frame;
         }
+        let new_frames = first_unused_frame..free.first_unused_frame;
+        drop(free);
+        new_frames.for_each(|frame| self.frames.prepare_frame(frame));
         Some(first_frame)
     }
 

@@ -16,6 +16,7 @@ use lazypage_core::{Lsn, PageIndex};
 use serde::{Deserialize, Serialize};
 
 use super::mapping::Mapping;
+use crate::{HUGE_PAGE_BYTES, collapse_huge_pages};
 
 pub(super) const FRAME_BYTES: usize = 4096;
 /// The memory of a frame's header and hints.
@@ -119,6 +120,21 @@ impl SharedFrames {
     pub(super) fn get_frame_address(&self, frame: FrameIndex) -> *mut u8 {
         assert!((frame as usize) < self.frame_count);
         self.mapping.address.wrapping_add(frame as usize * FRAME_BYTES)
+    }
+
+    /// Call it once for each `frame`, before its first use. It allocates huge pages
+    /// from the second [`HUGE_PAGE_BYTES`] of frames on, so a node with few pages takes little memory.
+    pub(super) fn prepare_frame(&self, frame: FrameIndex) {
+        let (start_address, offset) = (self.mapping.address.addr(), frame as usize * FRAME_BYTES);
+        let end_address = start_address + self.mapping.length;
+        if offset.is_multiple_of(HUGE_PAGE_BYTES) {
+            let address = start_address + offset;
+            collapse_huge_pages(address..end_address.min(address + HUGE_PAGE_BYTES));
+        }
+        if offset == HUGE_PAGE_BYTES {
+            // The headers and hints.
+            collapse_huge_pages(start_address + self.frame_count * FRAME_BYTES..end_address);
+        }
     }
 
     /// Fills `page` from the frames that start at `frame`. The result is arbitrary unless the node

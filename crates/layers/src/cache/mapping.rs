@@ -1,16 +1,21 @@
 //! Memory that its creator can write, and that other processes can map only for reading.
 
+use std::ffi::c_void;
 use std::io::Result;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::null_mut;
 
-use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect, munmap};
+
+use crate::HUGE_PAGE_BYTES;
 
 /// Initially zeros. Only the parts that have been accessed take memory.
 pub(super) struct Mapping {
     pub address: *mut u8,
     pub length: usize,
     descriptor: Option<OwnedFd>,
+    /// The start of an inaccessible range around `address`, which is [`HUGE_PAGE_BYTES`] longer.
+    reserved_address: *mut c_void,
 }
 
 // SAFETY: the mapping belongs to no thread. Users of `address` synchronize their accesses.
@@ -26,10 +31,21 @@ impl Mapping {
             Ok(mapping) => return Ok(mapping),
             Err(error) => tracing::warn!(%error, "SQL workers cannot share the page cache"),
         }
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let mapping = Self::reserve_addresses(length)?;
+        let protection = MprotectFlags::READ | MprotectFlags::WRITE;
+        // SAFETY: `mapping` owns the range.
+        unsafe { mprotect(mapping.address.cast(), length, protection)? };
+        Ok(mapping)
+    }
+
+    /// Returns an inaccessible mapping whose `address` is aligned for huge pages.
+    fn reserve_addresses(length: usize) -> Result<Self> {
+        let (reserved_bytes, protection) = (length + HUGE_PAGE_BYTES, ProtFlags::empty());
         // SAFETY: the kernel chooses an unused address.
-        let address = unsafe { mmap_anonymous(null_mut(), length, protection, MapFlags::PRIVATE)? };
-        Ok(Self { address: address.cast(), length, descriptor: None })
+        let reserved_address =
+            unsafe { mmap_anonymous(null_mut(), reserved_bytes, protection, MapFlags::PRIVATE)? };
+        let address = reserved_address.map_addr(|start| start.next_multiple_of(HUGE_PAGE_BYTES));
+        Ok(Self { address: address.cast(), length, descriptor: None, reserved_address })
     }
 
     #[cfg(target_os = "linux")]
@@ -57,14 +73,16 @@ impl Mapping {
 
     fn map_file(descriptor: BorrowedFd<'_>, protection: ProtFlags) -> Result<Self> {
         let length = rustix::fs::fstat(descriptor)?.st_size as usize;
-        // SAFETY: the kernel chooses an unused address.
+        let (mapping, flags) =
+            (Self::reserve_addresses(length)?, MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: `mapping` owns the range, and nothing refers to it.
         let address =
-            unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, descriptor, 0)? };
+            unsafe { mmap(mapping.address.cast(), length, protection, flags, descriptor, 0)? };
         // A core dump would allocate all of the memory, and store the pages of every volume.
         // SAFETY: the range is mapped, and the advice does not change its content.
         #[cfg(target_os = "linux")]
         let _ = unsafe { rustix::mm::madvise(address, length, rustix::mm::Advice::LinuxDontDump) };
-        Ok(Self { address: address.cast(), length, descriptor: None })
+        Ok(mapping)
     }
 
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -75,14 +93,13 @@ impl Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: the range is mapped, and every reference into it borrows `self`.
-        _ = unsafe { munmap(self.address.cast(), self.length) };
+        _ = unsafe { munmap(self.reserved_address, self.length + HUGE_PAGE_BYTES) };
     }
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use rustix::io::Errno;
-    use rustix::mm::{MprotectFlags, mprotect};
 
     use super::*;
 

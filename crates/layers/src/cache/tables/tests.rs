@@ -253,3 +253,25 @@ fn concurrent_commits_and_evictions_give_a_worker_no_other_version() {
         }
     });
 }
+
+#[test]
+fn pages_across_several_huge_pages_reach_a_reader_that_mapped_them_earlier() {
+    for page_size in PAGE_SIZES {
+        let table = create_table(&create_budget(16 << 20));
+        let arena = &table.budget.arena;
+        let Some(descriptor) = arena.get_descriptor() else { return };
+        let reader = SharedFrames::open_read_only(descriptor).unwrap();
+        for frames in [&reader, &SharedFrames::create(1).unwrap()] {
+            assert!(frames.mapping.address.addr().is_multiple_of(crate::HUGE_PAGE_BYTES));
+        }
+        let page_count = (3 * crate::HUGE_PAGE_BYTES / page_size.max(4096)) as u32;
+        let mut page = vec![0; page_size];
+        for index in 0..page_count {
+            table.insert_page(index, 0, &build_page(page_size, 0, index, 0));
+            for index in [index, index / 2] {
+                assert!(reader.read_page(table.share_snapshot(0), index, &mut page));
+                assert_eq!(page, build_page(page_size, 0, index, 0).bytes);
+            }
+        }
+    }
+}
