@@ -95,6 +95,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [request-path-cpu](decisions/request-path-cpu.md): A node decodes a write's prefetch only after a refusal; what remains above the roofline.
 - [worker-cpu](decisions/worker-cpu.md): Profiles of both fleets; a worker's messages are encoded once; what else was tried in workers, flushes and the build.
 - [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
+- [worker-homes](decisions/worker-homes.md): A job waits briefly for the worker that has its volume's statements, when memory is full.
+- [huge-pages](decisions/huge-pages.md): Huge pages for a node's heap, code and shared pages; other build settings that were tried.
 - [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
 - [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
 - [speculative-runs](decisions/speculative-runs.md): A run that skips missing pages lets the node fetch them in parallel.
