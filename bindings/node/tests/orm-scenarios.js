@@ -53,10 +53,8 @@ const COMMON_SCENARIOS = {
     expect([await updateJob(database, 1, { status: "done" }), await updateJob(database, 9, { status: "done" })], [1, 0]);
     expect(await readJob(database, 1), { id: 1, status: "done", hours: 4 });
     const id = await insertNote(database, "a");
-    // Concurrent with the next inserts, this refusal can turn their `SqlError` into `Blocked` (K478).
-    expect(await getFailure(insertNote(database, "a")), "SqlError");
-    const outcomes = await Promise.all(["b", "b", "c"].map((body) => getFailure(insertNote(database, body))));
-    expect(outcomes, ["no error", "SqlError", "no error"]);
+    const outcomes = await Promise.all(["a", "b", "b", "c"].map((body) => getFailure(insertNote(database, body))));
+    expect(outcomes, ["SqlError", "no error", "SqlError", "no error"]);
     expect((await listNotes(database))[0], { id, body: "a" });
   },
 

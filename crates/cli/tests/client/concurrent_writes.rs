@@ -1,8 +1,13 @@
-//! Writes of one replica that repeat a discarded one.
+//! Writes of one replica beside a refused or discarded one.
+
+use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
 use lazypage_client::{ErrorKind, TransactionId, WriteMode, WriteOptions, parse_script};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::support::{JOBS_SQL, Volume, create_options, format_increment, format_visits_query};
+use crate::support::{
+    Device, JOBS_SQL, Volume, create_options, format_increment, format_visits_query,
+};
 
 #[test]
 fn discarded_stale_write_with_a_supplied_id_is_never_applied() {
@@ -19,4 +24,46 @@ fn discarded_stale_write_with_a_supplied_id_is_never_applied() {
         device.sync().unwrap();
     }
     assert_eq!(volume.read_verified(&format_visits_query(1)), 0.into());
+}
+
+/// Starts `sqls` in order as an ORM does, each once the previous one is in the outbox and after its delay.
+fn execute_concurrently(device: &Device, sqls: &[(String, Duration)]) -> Vec<Option<ErrorKind>> {
+    let options = &WriteOptions { retry: true, ..create_options(WriteMode::Checked) };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(sqls.iter().map(|(sql, delay)| {
+            std::thread::sleep(*delay);
+            let (sender, receiver) = mpsc::channel();
+            let thread = scope.spawn(move || {
+                let on_stored = || _ = sender.send(());
+                device.execute_script_and_notify(&parse_script(sql, &[]), options, &on_stored)
+            });
+            _ = receiver.recv();
+            thread
+        }));
+        threads.into_iter().map(|thread| Some(thread.join().unwrap().err()?.kind)).collect()
+    })
+}
+
+#[test]
+fn concurrent_inserts_have_the_errors_of_sequential_ones() {
+    let volume = Volume::create(
+        "CREATE TABLE job (id INTEGER PRIMARY KEY); INSERT INTO job VALUES (1);
+         CREATE TABLE note (id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job, body TEXT UNIQUE)",
+    );
+    for seed in 0..60 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let device = volume.create_device();
+        device.read_value("SELECT count(*) FROM job");
+        let format_insert =
+            |body| format!("INSERT INTO note (job_id, body) VALUES (1, '{seed}-{body}')");
+        assert_eq!(execute_concurrently(&device, &[(format_insert(0), Duration::ZERO)]), [None]);
+        // The first insert is refused, and only the servers can tell.
+        let bodies = [0, 1, 1, random.random_range(1..4), random.random_range(1..4)];
+        let sqls = bodies
+            .map(|body| (format_insert(body), Duration::from_micros(random.random_range(0..3000))));
+        let mut stored_bodies = BTreeSet::from([0]);
+        let expected =
+            bodies.map(|body| (!stored_bodies.insert(body)).then_some(ErrorKind::SqlError));
+        assert_eq!(execute_concurrently(&device, &sqls), expected, "seed {seed}: {bodies:?}");
+    }
 }

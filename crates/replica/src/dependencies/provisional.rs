@@ -81,10 +81,15 @@ impl ReplicaState {
         };
         let (mut causes, mut writes) =
             (BTreeSet::from([cause.sequence]), PossibleWrites::from_entry(cause));
+        let mut has_accepted_cause = !self.is_claimed(id);
         let later = self.iterate_live_entries_after(cause.sequence).filter(|it| it.is_queued());
         for entry in later.take_while(|entry| entry.sequence <= last_sequence) {
             if !entry.requirements.iterate_sequences().any(|it| causes.contains(&it)) {
-                if entry.footprint.has_final_requirements
+                // A failed run has shown nothing, and no call has returned a claimed write as accepted.
+                let is_unrelated =
+                    entry.has_failed_locally && !entry.has_keys() && !has_accepted_cause;
+                if is_unrelated
+                    || entry.footprint.has_final_requirements
                     || entry.has_converted_requirement(cause)
                     || !is_dependent(&writes, entry)
                 {
@@ -94,6 +99,7 @@ impl ReplicaState {
             }
             causes.insert(entry.sequence);
             writes.add_entry(entry);
+            has_accepted_cause |= !self.is_claimed(entry.get_id());
         }
         dependents
     }
