@@ -16,6 +16,10 @@ function Job({ replica }) {
   return createElement("p", null, text, createElement("button", { onClick: finishJob }, "Finish"), createElement("button", { onClick: () => setId(id + 1) }, "Next"));
 }
 
+function InvalidQuery({ replica }) {
+  return createElement("p", null, useQuery(replica, "SELECT ?", [undefined]).error.kind);
+}
+
 export let openWatchCount = 0;
 
 export function renderPage(replica) {
@@ -26,6 +30,6 @@ export function renderPage(replica) {
     return { close: () => (close(), (openWatchCount -= 1)) };
   };
   const root = createRoot(document.body.appendChild(document.createElement("div")));
-  root.render(createElement(StrictMode, null, createElement(Job, { replica })));
+  root.render(createElement(StrictMode, null, createElement(Job, { replica }), createElement(InvalidQuery, { replica })));
   return root;
 }
