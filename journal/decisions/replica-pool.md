@@ -39,6 +39,9 @@ Four gunicorn workers with Django now answer 400 of 400 writing requests on one 
 - Any token took any slot. So the write of a revoked user committed under an administrator's name. The marker now names its device.
 - Each new token kept a slot of its own: 90 tokens left 90 leases. A location now retains only its latest replica.
 - 200 names of missing volumes left 200 directories. A failed first sync now deletes its empty replica.
+- The marker was removed once a write was refused, so the next user got that slot, and could read and force the write. The marker also had no fsync, so a power loss could
+  have the same effect. The owner is now a file of its own, which is synced only when it changes. A slot is skipped if its outbox has any write and its owner is another device or unknown.
+- A retained replica kept its first token after the configuration file had a new one. A changed file now opens a new replica.
 
 ## Not done
 Node.js, Kotlin and Swift have no pool and no `max_staleness`. For Node.js, `lazypage-api` would acquire a `PooledReplica` for each call, as Python's `ReplicaSource` does.

@@ -1,5 +1,6 @@
 """A server with many volumes and several processes. Each process runs a function of this module."""
 
+import json
 import multiprocessing
 import os
 import resource
@@ -195,3 +196,36 @@ def test_new_tokens_and_missing_volumes_leave_no_directories(volume: str) -> Non
     with pytest.raises(lazypage.Error, match="no volume is named"):
         lazypage.connect("missing", replica_root="web")
     assert len(list(Path("web").rglob("lazypage-replica"))) == len(os.listdir("web")) == 1
+
+
+def test_a_refused_write_stays_with_its_device_under_a_root(volume: str) -> None:
+    def list_states(device: str) -> list[str]:
+        token = create_token(volume, device)
+        with closing(lazypage.connect(volume, replica_root="web", token=token)) as connection:
+            return [write.state for write in connection.replica.list_outbox()]
+
+    token = create_token(volume, "ana")
+    with closing(lazypage.connect(volume, replica_root="web", token=token)) as connection:
+        connection.execute(READ_COUNT)
+        connection.replica.queue_script("UPDATE counter SET count = 7", mode="checked")
+    lazypage.Client().execute_remote(volume, INCREMENT)
+    assert list_states("ana") == ["refused"]
+    assert list_states("ben") == []
+    assert list_states("ana") == ["refused"]
+
+
+@pytest.mark.parametrize(
+    "location", [{"replica_root": "web"}, {"directory": "web", "max_staleness": 60}]
+)
+def test_a_new_token_in_the_config_replaces_a_retained_replica(
+    volume: str, location: dict[str, Any]
+) -> None:
+    for device in ("ana", "ben"):
+        flags = ["--volume", volume, "--access", "submit", "--device", device]
+        subprocess.check_call(["lazypage", "token", "create", *flags, "--write-config", "new.toml"])
+        os.replace("new.toml", "web.toml")
+        with closing(lazypage.connect(volume, config="web.toml", **location)) as connection:
+            connection.execute(INCREMENT)
+            connection.commit()
+    log = json.loads(subprocess.check_output(["lazypage", "--json", "volume", "log", volume]))
+    assert {"ana", "ben"} <= {commit["device"] for commit in log["commits"]}

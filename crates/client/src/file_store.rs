@@ -19,6 +19,8 @@ use system::{open_or_create, sync_directory};
 /// An empty file, which states that the files named in [`FILE_NAMES`] belong to a replica.
 const MARKER_NAME: &str = "lazypage-replica";
 const LOCK_NAME: &str = "lock";
+/// In a shared directory of a pool, it names the device whose writes the outbox has.
+pub(crate) const OWNER_NAME: &str = "lazypage-owner";
 /// An empty file, which states that the files named in [`FILE_NAMES`] are being deleted.
 const DELETION_MARKER_NAME: &str = "lazypage-deletion";
 /// The files of a replica of release 0.1.0, which has no marker file.
@@ -177,6 +179,7 @@ impl DeviceStore for FileStore {
             open_or_create(&self.directory.join(DELETION_MARKER_NAME))?;
             sync_directory(&self.directory)?;
             self.remove_files(&FILE_NAMES)?;
+            self.remove_files(&[OWNER_NAME])?;
             // Once the lock file is gone, another process may create a new replica and its marker.
             self.remove_files(&[MARKER_NAME, LOCK_NAME])?;
             self.remove_files(&[DELETION_MARKER_NAME])

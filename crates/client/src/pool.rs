@@ -7,7 +7,7 @@ mod slots;
 mod sweeper;
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -158,17 +158,18 @@ impl Pool {
 
 impl Entry {
     fn open_replica(self: &Arc<Self>, state: &mut EntryState) -> Result<Replica> {
+        let open_replica = |directory: &Path| {
+            let store = Arc::new(FileStore::open(directory)?);
+            self.client.open_replica_in(&self.volume, store, self.options.clone())
+        };
         // Another directory has an older snapshot, which only a sync can replace.
-        let (directory, store) = match &state.directory {
-            Some(directory) if state.was_offline => {
-                (directory.clone(), FileStore::open(directory)?)
-            }
+        let (directory, replica) = match &state.directory {
+            Some(directory) if state.was_offline => (directory.clone(), open_replica(directory)?),
             previous => {
-                self.location.open_free_slot(&self.client, &self.volume, previous.as_deref())?
+                let user = (&self.client, self.volume.as_str());
+                self.location.open_free_slot(user, previous.as_deref(), open_replica)?
             }
         };
-        let replica =
-            self.client.open_replica_in(&self.volume, Arc::new(store), self.options.clone())?;
         if self.location.is_shared() {
             slots::mark_slot(&directory, &self.volume, &self.client)?;
         }

@@ -103,7 +103,18 @@ def connect(
     token_text = token or os.environ.get("LAZYPAGE_TOKEN")
     paths = (os.path.realpath(path), os.path.realpath(config_path))
     location = (volume, paths, directory is None, offline)
-    reference = ReplicaReference(location, token_text, open_replica, cache_bytes)
+    config_content = b""
+    # `open_replica` reports a file that cannot be read.
+    with contextlib.suppress(OSError), open(config_path, "rb") as config_file:
+        config_content = config_file.read()
+    reference = ReplicaReference(
+        location,
+        token_text,
+        open_replica,
+        config_content=config_content,
+        is_shared=directory is None or (shared and not offline),
+        cache_bytes=cache_bytes,
+    )
     try:
         connection = Connection(
             reference.replica,

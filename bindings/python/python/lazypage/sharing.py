@@ -21,8 +21,9 @@ _MAX_RETAINED_COUNT = 4096
 class SharedReplica:
     """A replica that is closed with the last of its connections, unless it is retained."""
 
-    def __init__(self, replica: Replica, cache_bytes: int | None) -> None:
+    def __init__(self, replica: Replica, config_content: bytes, cache_bytes: int | None) -> None:
         self.replica = replica
+        self.config_content = config_content
         self.cache_bytes = cache_bytes
         self.users: weakref.WeakSet[ReplicaReference] = weakref.WeakSet()
 
@@ -34,23 +35,35 @@ def _end_retention(location: Hashable) -> None:
 
 
 class ReplicaReference:
-    """One connection's use of a replica. Those with equal `location` and `token` share it."""
+    """One connection's use of a replica. Those with equal `location` and `token` share it.
+
+    Another `config_content`, which may have a renewed token, opens a new replica. Unless the
+    location `is_shared`, that must wait until the previous one has no connection.
+    """
 
     def __init__(
         self,
         location: Hashable,
         token: str | None,
         open_replica: Callable[[], Replica],
+        *,
+        config_content: bytes,
+        is_shared: bool,
         cache_bytes: int | None,
     ) -> None:
         self._location = (os.getpid(), location)
         key = (self._location, token)
         with _lock:
             shared = _shared_replicas.get(key)
-            if shared is None or shared.replica.is_closed:
+            if (
+                shared is None
+                or shared.replica.is_closed
+                or (shared.config_content != config_content and (is_shared or not shared.users))
+            ):
                 # Otherwise each new token would take a further directory and lease.
                 _end_retention(self._location)
-                shared = _shared_replicas[key] = SharedReplica(open_replica(), cache_bytes)
+                shared = SharedReplica(open_replica(), config_content, cache_bytes)
+                _shared_replicas[key] = shared
             if cache_bytes not in (None, shared.cache_bytes):
                 message = (
                     f"cache_bytes is {cache_bytes}, but the replica is already open with "

@@ -1,17 +1,20 @@
 //! The directories of pooled replicas.
 //!
 //! A shared directory is itself the first *slot*, and has the others as `process-1`, `process-2` and so
-//! on. Each slot is an ordinary replica. A marker file in it says that its outbox may need an upload.
+//! on. Each slot is an ordinary replica. One file in it names the owner of its writes, and a marker file
+//! says that its outbox may need an upload.
 
 use std::{
     fs,
+    io::Write as _,
     path::{Path, PathBuf},
 };
 
+use atomic_write_file::AtomicWriteFile;
 use lazypage_core::{Access, Digest, ErrorKind, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, FileStore, Replica};
+use crate::{Client, Replica, file_store::OWNER_NAME};
 
 const MAX_SLOT_COUNT: usize = 1024;
 const SLOT_PREFIX: &str = "process-";
@@ -32,16 +35,15 @@ pub enum ReplicaLocation {
     Root(PathBuf),
 }
 
-/// What an upload needs to know about a slot.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Marker {
+/// The volume of a slot, and the claims of the token that has queued its writes.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Owner {
     pub volume: String,
-    /// The claims of the token that has queued its writes.
     pub device: Option<String>,
     access: Option<Access>,
 }
 
-impl Marker {
+impl Owner {
     /// Returns whether `client` may upload the slot's writes. Another device's token would bypass a
     /// revocation and table limits, and a `submit` token would withdraw `strict` writes.
     pub fn permits_upload(&self, client: &Client) -> bool {
@@ -50,7 +52,7 @@ impl Marker {
     }
 
     pub fn read(slot: &Path) -> Option<Self> {
-        serde_json::from_slice(&fs::read(slot.join(MARKER_NAME)).ok()?).ok()
+        serde_json::from_slice(&fs::read(slot.join(OWNER_NAME)).ok()?).ok()
     }
 }
 
@@ -96,21 +98,20 @@ impl ReplicaLocation {
         }
     }
 
-    /// Locks the slot `preferred`, or else the first one that no process has open. It skips the slots
-    /// whose writes `client` may not upload, except for a directory that the application has named.
+    /// Opens the slot `preferred`, or else the first one that no process has open. It skips the slots
+    /// with writes that `client` does not own, except for a directory that the application has named.
     pub(super) fn open_free_slot(
         &self,
-        client: &Client,
-        volume: &str,
+        (client, volume): (&Client, &str),
         preferred: Option<&Path>,
-    ) -> Result<(PathBuf, FileStore)> {
+        open_replica: impl Fn(&Path) -> Result<Replica>,
+    ) -> Result<(PathBuf, Replica)> {
         let directory = self.get_directory(volume);
         for slot in preferred.map(Path::to_owned).into_iter().chain(iterate_slots(&directory)) {
-            match FileStore::open(&slot) {
+            let is_owned = || Owner::read(&slot).is_some_and(|owner| owner.permits_upload(client));
+            match open_replica(&slot) {
                 Err(error) if error.kind == ErrorKind::ReplicaLocked && self.is_shared() => {}
-                Ok(_)
-                    if slot != self.get_path()
-                        && Marker::read(&slot).is_some_and(|it| !it.permits_upload(client)) => {}
+                Ok(replica) if slot != self.get_path() && has_write(&replica) && !is_owned() => {}
                 result => return Ok((slot, result?)),
             }
         }
@@ -133,13 +134,20 @@ pub(super) fn list_marked_slots(directory: &Path) -> Vec<PathBuf> {
     slots.chain([directory.to_owned()]).filter(|slot| slot.join(MARKER_NAME).exists()).collect()
 }
 
-/// Marks the locked `slot`. The marker needs no fsync: without it, the slot's next sync uploads.
+/// Makes `client` the owner of the locked `slot`, durably, and marks the slot. The marker needs no fsync:
+/// without it, the slot's next sync uploads.
 pub(super) fn mark_slot(slot: &Path, volume: &str, client: &Client) -> Result<()> {
     let (device, access) = (client.get_device(), client.get_access());
-    let (path, marker) = (slot.join(MARKER_NAME), Marker { volume: volume.into(), device, access });
-    let text = serde_json::to_vec(&marker).map_err(std::io::Error::from);
-    text.and_then(|text| fs::write(&path, text))
-        .map_err(|cause| error!(Io, "{}: {cause}", path.display()))
+    let owner = Owner { volume: volume.into(), device, access };
+    let write_files = || {
+        if Owner::read(slot).as_ref() != Some(&owner) {
+            let mut file = AtomicWriteFile::open(slot.join(OWNER_NAME))?;
+            file.write_all(&serde_json::to_vec(&owner)?)?;
+            file.commit()?;
+        }
+        fs::write(slot.join(MARKER_NAME), [])
+    };
+    write_files().map_err(|cause| error!(Io, "{}: {cause}", slot.display()))
 }
 
 /// Removes the marker of `slot` if `replica`, which is about to close, has no write to upload.
@@ -156,4 +164,8 @@ pub(super) fn unmark_slot(slot: &Path) {
 
 pub(super) fn has_undecided_write(replica: &Replica) -> bool {
     replica.engine.lock_current().state.iterate_undecided_entries().next().is_some()
+}
+
+fn has_write(replica: &Replica) -> bool {
+    replica.engine.lock_current().state.iterate_entries().next().is_some()
 }

@@ -12,7 +12,7 @@ use lazypage_core::{Result, error};
 
 use super::{
     Entry, Pool, ReplicaLocation,
-    slots::{Marker, has_undecided_write, list_marked_slots, unmark_if_uploaded},
+    slots::{Owner, has_undecided_write, list_marked_slots, unmark_if_uploaded},
 };
 use crate::{Client, FileStore, ReplicaOptions};
 
@@ -62,16 +62,15 @@ impl Sweeper {
         Ok(())
     }
 
-    /// Returns an opener of the marker's device. It prefers that of the volume, whose token covers it.
-    fn find_opener(&self, location: &ReplicaLocation, marker: &Marker) -> Option<Opener> {
-        let create_key =
-            |volume: &str| (location.clone(), marker.device.clone(), volume.to_owned());
+    /// Returns an opener of the owner's device. It prefers that of the volume, whose token covers it.
+    fn find_opener(&self, location: &ReplicaLocation, owner: &Owner) -> Option<Opener> {
+        let create_key = |volume: &str| (location.clone(), owner.device.clone(), volume.to_owned());
         let of_device = self.openers.range(create_key("")..);
         let of_device =
-            of_device.take_while(|(key, _)| key.0 == *location && key.1 == marker.device);
+            of_device.take_while(|(key, _)| key.0 == *location && key.1 == owner.device);
         let newest = || of_device.map(|(_, opener)| opener).max_by_key(|opener| opener.time_us);
-        let is_permitted = |opener: &&Opener| marker.permits_upload(&opener.client);
-        self.openers.get(&create_key(&marker.volume)).filter(is_permitted).or_else(newest).cloned()
+        let is_permitted = |opener: &&Opener| owner.permits_upload(&opener.client);
+        self.openers.get(&create_key(&owner.volume)).filter(is_permitted).or_else(newest).cloned()
     }
 }
 
@@ -112,12 +111,12 @@ impl Pool {
 
     fn upload_outbox(&self, location: &ReplicaLocation, slot: &Path) -> Result<()> {
         let store = Arc::new(FileStore::open(slot)?);
-        // Only under the lock does the marker describe the outbox.
-        let Some(marker) = Marker::read(slot) else { return Ok(()) };
-        let opener = self.sweeper.lock().find_opener(location, &marker);
+        // Only under the lock does the owner describe the outbox.
+        let Some(owner) = Owner::read(slot) else { return Ok(()) };
+        let opener = self.sweeper.lock().find_opener(location, &owner);
         let Some(Opener { client, options, .. }) = opener else { return Ok(()) };
-        let replica = client.open_replica_in(&marker.volume, store, options)?;
-        if has_undecided_write(&replica) && marker.permits_upload(&client) {
+        let replica = client.open_replica_in(&owner.volume, store, options)?;
+        if has_undecided_write(&replica) && owner.permits_upload(&client) {
             replica.sync_before_write(&[])?;
         }
         unmark_if_uploaded(slot, &replica);
