@@ -108,10 +108,14 @@ impl ReplicaLocation {
     ) -> Result<(PathBuf, Replica)> {
         let directory = self.get_directory(volume);
         for slot in preferred.map(Path::to_owned).into_iter().chain(iterate_slots(&directory)) {
-            let is_owned = || Owner::read(&slot).is_some_and(|owner| owner.permits_upload(client));
-            match open_replica(&slot) {
+            let result = open_replica(&slot);
+            // `None` if the slot has no owner. The lock of an open replica keeps the answer current.
+            let is_owned = Owner::read(&slot).map(|owner| owner.permits_upload(client));
+            match result {
                 Err(error) if error.kind == ErrorKind::ReplicaLocked && self.is_shared() => {}
-                Ok(replica) if slot != self.get_path() && has_write(&replica) && !is_owned() => {}
+                result if slot == self.get_path() => return Ok((slot, result?)),
+                Ok(replica) if is_owned != Some(true) && has_write(&replica) => {}
+                Err(_) if is_owned == Some(false) => {}
                 result => return Ok((slot, result?)),
             }
         }
