@@ -31,7 +31,7 @@ SERIES = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM seri
 BULK_INSERT = f"{SERIES.format(10_000)} INSERT INTO reading(value) SELECT n FROM series"
 PLAIN_PRAGMAS = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON"
 INTERFACES = ("replica", "dbapi", "sqlalchemy", "extension")
-ROUND_COUNT, WRITES_PER_ROUND, OPENING_COUNT = 9, 100, 21
+ROUND_COUNT, WRITES_PER_ROUND, OPENING_COUNT = 7, 100, 21
 
 
 @dataclasses.dataclass
@@ -147,9 +147,9 @@ class Benchmark:
         result = f"{wall_time:6.2f} ms (worst {max(wall_times):.2f}), CPU {cpu_time:.2f} ms"
         self.print_result(f"open, {name}", result)
 
-    def time_openings(self) -> None:
+    def time_openings(self, queued_counts: list[int]) -> None:
         self.time_opening("empty outbox")
-        for previous_count, write_count in itertools.pairwise((0, 100, 2_000, 10_000)):
+        for previous_count, write_count in itertools.pairwise((0, *queued_counts)):
             with contextlib.closing(self.open_replica(is_offline=True)) as database:
                 self.update_rows(database, write_count - previous_count)
             self.time_opening(f"{write_count:,} queued writes")
@@ -223,13 +223,14 @@ def run_main() -> None:
     parser.add_argument("--binary-directory", type=Path, default=Path("target/release"))
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
     parser.add_argument("--row-counts", nargs="+", type=int, default=[1_000, 500_000])
+    parser.add_argument("--queued-counts", nargs="+", type=int, default=[100, 2_000])
     arguments = parser.parse_args()
     time_other_databases(arguments.binary_directory / "liblazypage_sqlite.so")
     with run_cluster(arguments.binary_directory / "lazypage") as directory:
         for row_count, interface in itertools.product(arguments.row_counts, arguments.interfaces):
             benchmark = Benchmark(directory, row_count, interface)
             benchmark.time_writes()
-            benchmark.time_openings()
+            benchmark.time_openings(sorted(arguments.queued_counts))
 
 
 if __name__ == "__main__":
