@@ -39,6 +39,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [device-store](decisions/device-store.md): A replica is two journals and a slot file, over five file operations.
 - [partial-writes](decisions/partial-writes.md): An offline write marks missing pages as unknown, so that its edit is still shown.
 - [assumed-keys](decisions/assumed-keys.md): A read checks the unique keys that such a write has assumed to be unused.
+- [device-opening](decisions/device-opening.md): Where the time of an opening and of a committed write goes, and why both still miss their targets.
 - [stored-view](decisions/stored-view.md): The pages of queued writes are cached in a file, so a long outbox is not replayed.
 - [remote-sql](decisions/remote-sql.md): SQL without a replica takes the path of a native request, and a migration reserves its volume.
 - [resident-page-revalidation](decisions/resident-page-revalidation.md): A wake learns which of its pages are valid without the whole list of changes.

@@ -45,6 +45,27 @@ An interactive transaction keeps a copy of its last 4 MiB of writes.
   The generated test crashed. `sqlite3FindFunction` now returns the stub.
 - The first lookahead had a fixed window of 128 KiB, and needed two misses for each. The 12,000 statements took 20 round trips.
 
+## Tables that the server lacks
+The extension's log had no DDL, no parameter above 4 KiB and no rows of a temporary table. The same test has these rows:
+
+| The keys come from | Before | After |
+| --- | --- | --- |
+| An earlier write with a JSON array of 20 KB | 392 | 6 |
+| A table that the transaction has created | 392 | 6 |
+| A temporary table or view, also of an earlier transaction | 392 to 393 | 6 to 7 |
+| A temporary table that a query has filled | 219 | 7 |
+
+| Option | Verdict |
+| --- | --- |
+| Read the temporary table's rows at the miss | It would also cover other databases. But it runs a query within the application's `xRead`, under its authorizer, and changes its error code. Not built. |
+| Log the statements that create and fill such tables | Chosen. The server runs them on ordinary tables. It gets only those of the tables that the missing statement names, also indirectly. |
+
+That log ignores failures and rollbacks. A wrong one ends the server's run, and the pages then arrive one at a time, as before.
+
+## An attempt to break it
+`reads/prefetches_change_no_result` runs generated transactions through the DB-API and the extension, and compares each result and the committed content with plain SQLite.
+They have stubs, replaced built-in functions, long parameters, savepoints, lookaheads and temporary tables, on caches of 256 KiB and 64 MiB, with round trips of 0 and 60 ms.
+Eight seeds before the change above, and 72 after it, showed no difference. It does not cover early rows, which a connection with functions never accepts, or queued writes.
+
 ## What remains
-The manual lists the keys that the server cannot know. Three of them are limits of the extension's log: it has no DDL, no parameter above 4 KiB, and no
-rows of other databases. A host with another query planner can also read other pages.
+The manual lists the keys that the server cannot know. In the extension, those include the rows of other databases. A host with another query planner can also read other pages.
