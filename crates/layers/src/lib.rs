@@ -36,6 +36,7 @@ pub use cache::arena::{PageArena, PrivatePage};
 pub use cache::frames::{FrameIndex, SharedFrames, SharedSnapshot};
 pub use cache::pending_puts::{PendingPuts, PutGuard};
 pub use cache::{CacheOptions, LocalReader, StorageStatistics, tables::PageTable};
+pub use cache::{WeightedCache, build_cache};
 pub use compaction::{
     CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
     plan_compaction_during,

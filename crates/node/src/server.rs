@@ -145,7 +145,8 @@ impl NodeStorage {
             _ => CacheOptions::default(),
         };
         let cache_options = CacheOptions {
-            memory_bytes: tuning.memory_cache_bytes,
+            memory_bytes: tuning.memory_cache_bytes
+                - tuning.memory_cache_bytes / crate::sandbox::PRELUDE_CACHE_DIVISOR,
             disk_directory: Some(cache_directory),
             disk_bytes: tuning.disk_cache_bytes.unwrap_or(default_options.disk_bytes),
             ..default_options

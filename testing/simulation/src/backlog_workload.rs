@@ -1,7 +1,8 @@
 //! Checks that latency creates no work: the SQL runs per commit stay bounded after a long pause.
 //!
 //! Devices submit `checked` writes at a fixed rate, without waiting for outcomes. Most writes lack a
-//! page, so a node records them. No two devices write the same row.
+//! page, so a node records them. No two devices write the same row. Afterwards, a device reads missing
+//! rows behind writes that its snapshot lacks, so each fetch has a prelude.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,13 +36,21 @@ const PAUSE_DURATIONS: std::ops::Range<Duration> = Duration::from_secs(8)..Durat
 const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(500);
 /// A write needs a recording and a run on the head. The rest covers preludes, syncs and page misses.
 const MAX_SQL_RUNS_PER_COMMIT: u64 = 6;
+/// Fewer than the writes after which a replica syncs by itself.
+const PRELUDE_WRITE_COUNT: i64 = 12;
+const READ_COUNT: i64 = 40;
+const UPDATE_SQL: &str = "UPDATE item SET counter = counter + 1 WHERE id = ?";
 const TABLE_SQL: &str = "CREATE TABLE item(id INTEGER PRIMARY KEY, counter, padding)";
 const ROWS_SQL: &str = "
     WITH RECURSIVE series(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM series WHERE id + 1 < ?)
     INSERT INTO item SELECT id, 0, zeroblob(1500) FROM series";
 
-/// Records only the nodes' metric `lazypage_inline_scripts_total`.
-struct RunRecorder(Arc<AtomicU64>);
+/// Records only the nodes' SQL runs, and the writes of preludes that needed none.
+#[derive(Clone, Default)]
+struct RunRecorder {
+    run_count: Arc<AtomicU64>,
+    cache_hit_count: Arc<AtomicU64>,
+}
 
 impl Recorder for RunRecorder {
     fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
@@ -51,8 +60,9 @@ impl Recorder for RunRecorder {
     fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
         match key.name() {
             "lazypage_inline_scripts_total" | "lazypage_worker_scripts_total" => {
-                Counter::from_arc(self.0.clone())
+                Counter::from_arc(self.run_count.clone())
             }
+            "lazypage_prelude_cache_hits_total" => Counter::from_arc(self.cache_hit_count.clone()),
             _ => Counter::noop(),
         }
     }
@@ -82,13 +92,49 @@ fn submit_writes(replica: &Replica, device_index: i64) {
     let submit_write = |_| {
         suspend_thread(&Arc::default(), WRITE_INTERVAL);
         let id = device_index * ROWS_PER_DEVICE + random_range(0..ROWS_PER_DEVICE);
-        let sql = "UPDATE item SET counter = counter + 1 WHERE id = ?";
-        let script = parse_script(sql, params![id]);
+        let script = parse_script(UPDATE_SQL, params![id]);
         replica.submit_script(&script, &options).expect("the write is queued")
     };
     for write in Vec::from_iter((0..WRITES_PER_DEVICE).map(submit_write)) {
         write.wait().expect("a write without a conflict commits");
     }
+}
+
+/// Reads [`READ_COUNT`] rows on different pages, and increments the first [`PRELUDE_WRITE_COUNT`].
+fn read_behind_writes(replica: &Replica) {
+    let options = WriteOptions { mode: Some(WriteMode::Checked), ..WriteOptions::default() };
+    for index in 0..READ_COUNT {
+        let id = index * DEVICE_COUNT * ROWS_PER_DEVICE / READ_COUNT;
+        let read_counter = || {
+            let result = replica.query("SELECT counter FROM item WHERE id = ?", params![id]);
+            match result.expect("the row is readable").rows.rows[0][..] {
+                [Value::Integer(counter)] => counter,
+                ref row => panic!("row {id} is {row:?}"),
+            }
+        };
+        let counter = read_counter();
+        if index < PRELUDE_WRITE_COUNT {
+            let script = parse_script(UPDATE_SQL, params![id]);
+            replica.execute_script(&script, &options).expect("a write without a conflict commits");
+            assert_eq!(read_counter(), counter + 1, "a read shows the device's write");
+        }
+    }
+}
+
+/// Panics if the SQL runs of a fetch grow with its prelude.
+async fn check_read_cost(world: Arc<World>, recorder: &RunRecorder) {
+    let replica = run_thread(move || open_replica(world, "prelude_reader")).await;
+    let counters = [&recorder.run_count, &recorder.cache_hit_count];
+    counters.iter().for_each(|counter| counter.store(0, Relaxed));
+    run_thread(move || read_behind_writes(&replica)).await;
+    let [run_count, hit_count] = counters.map(|counter| counter.load(Relaxed) as i64);
+    let min_prelude_count = PRELUDE_WRITE_COUNT * (READ_COUNT - PRELUDE_WRITE_COUNT);
+    let max_run_count = 3 * (READ_COUNT + PRELUDE_WRITE_COUNT);
+    assert!(
+        run_count <= max_run_count && run_count + hit_count >= min_prelude_count,
+        "{READ_COUNT} reads took {run_count} SQL runs and {hit_count} cache hits; expected at most \
+         {max_run_count} runs, and at least {min_prelude_count} of both together"
+    );
 }
 
 async fn create_volume(world: &Arc<World>) {
@@ -116,8 +162,9 @@ async fn create_volume(world: &Arc<World>) {
 
 /// Runs the workload. It panics if a write is lost, or if the nodes run too many scripts.
 pub async fn run_backlog_workload(world: Arc<World>) {
-    let run_count = Arc::new(AtomicU64::new(0));
-    assert!(metrics::set_global_recorder(RunRecorder(run_count.clone())).is_ok());
+    let recorder = RunRecorder::default();
+    assert!(metrics::set_global_recorder(recorder.clone()).is_ok());
+    let run_count = &recorder.run_count;
     create_volume(&world).await;
     let mut replicas = Vec::new();
     for index in 0..DEVICE_COUNT {
@@ -138,12 +185,14 @@ pub async fn run_backlog_workload(world: Arc<World>) {
         (run_count.load(Relaxed), DEVICE_COUNT as u64 * WRITES_PER_DEVICE);
     world.record_history("backlog_sql_runs", run_count, run_count);
     world.record_history("backlog_commits", commit_count, commit_count);
+    let reader_world = world.clone();
     let read_sum =
-        move || open_replica(world, "reader").query("SELECT sum(counter) FROM item", &[]);
+        move || open_replica(reader_world, "reader").query("SELECT sum(counter) FROM item", &[]);
     let rows = run_thread(read_sum).await.expect("the head is readable").rows.rows;
     assert_eq!(rows, [[Value::Integer(commit_count as i64)]], "each write commits once");
     assert!(
         (commit_count..=MAX_SQL_RUNS_PER_COMMIT * commit_count).contains(&run_count),
         "{commit_count} commits took {run_count} SQL runs; expected 1 to {MAX_SQL_RUNS_PER_COMMIT} each"
     );
+    check_read_cost(world, &recorder).await;
 }

@@ -31,7 +31,7 @@ use quick_cache::{Lifecycle, Weighter};
 use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
-pub use self::options::{CacheOptions, StorageStatistics};
+pub use self::options::{CacheOptions, StorageStatistics, WeightedCache, build_cache};
 use crate::progress::record_completed_read;
 use crate::{Extent, FallbackStorage, LayerError, ObjectId, Result, StoredObject, create_object};
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 /// Budgets and request sizes of a [`crate::LayerStore`].
@@ -110,8 +110,11 @@ pub struct StorageStatistics {
     pub disk_bytes: u64,
 }
 
+/// The result of [`build_cache`].
+pub type WeightedCache<K, V, W, L = DefaultLifecycle<K, V>> = Cache<K, V, W, FixedState, L>;
+
 /// Builds a cache of `byte_limit`. An item must fit one shard, so a shard has 8 MiB or more.
-pub(super) fn build_cache<
+pub fn build_cache<
     K: Eq + Hash,
     V: Clone,
     W: Weighter<K, V> + Clone,
@@ -121,7 +124,7 @@ pub(super) fn build_cache<
     mean_item_bytes: u64,
     weighter: W,
     lifecycle: L,
-) -> Cache<K, V, W, FixedState, L> {
+) -> WeightedCache<K, V, W, L> {
     let options = OptionsBuilder::new()
         .weight_capacity(byte_limit)
         // New blocks share the other half. With the default 3%, blocks that were flushed or read

@@ -6,7 +6,7 @@ use lazypage_core::{
     ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error, script::Script,
     wire::WriteRef,
 };
-use lazypage_executor::{RunMode, RunOptions};
+use lazypage_executor::RunOptions;
 use lazypage_sequencer::{Disposition, TicketUse};
 use lazypage_shard::SnapshotView;
 
@@ -16,7 +16,7 @@ use super::{
     write::{Intent, Writer},
 };
 use crate::{
-    sandbox::SqlSession,
+    sandbox::{Purpose, SqlSession},
     sequencer::{Decision, WriteView},
 };
 
@@ -178,13 +178,13 @@ pub async fn record_writes(
     let record = async {
         let view = context.shard.open_snapshot(volume_id, base.lsn).await?;
         context.check_may_read(volume_id, base.lsn).await?;
-        let get_mode = |index: usize| match steps[index] {
-            (_, Some(_)) => RunMode::RecordChecked,
-            (Some(_), None) => RunMode::RecordScript,
+        let get_purpose = |index: usize| match steps[index] {
+            (_, Some(_)) => Purpose::Expectations,
+            (Some(_), None) => Purpose::WrittenKeys,
             // No write requires one that has an outcome, so its write set is not needed.
-            (None, None) => RunMode::Replay,
+            (None, None) => Purpose::Replay,
         };
-        record_scripts(context, view, &scripts, get_mode).await
+        record_scripts(context, view, &scripts, get_purpose).await
     };
     let results = match record.await {
         // This may be a late duplicate, whose device has recorded the writes itself and moved on.
@@ -225,21 +225,22 @@ pub async fn record_writes(
     Ok(recordings.collect())
 }
 
-/// Runs each of `scripts` on top of the earlier ones, in the mode that `get_mode` gives its index.
-/// The recording is empty if that mode does not record.
+/// Runs each of `scripts` on top of the earlier ones, for the purpose that `get_purpose` gives its
+/// index. A recording has only what that purpose needs.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
     scripts: &[Arc<Script>],
-    get_mode: impl Fn(usize) -> RunMode,
+    get_purpose: impl Fn(usize) -> Purpose,
 ) -> Result<Vec<Recording>> {
     let mut session = SqlSession::new(context, view);
     let mut recordings = Vec::new();
     for (index, script) in scripts.iter().enumerate() {
-        let mode = get_mode(index);
-        let options = RunOptions { skip_row_guards: mode != RunMode::RecordChecked, ..mode.into() };
-        let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
-        let recording = result.map(|output| output.recorded_script.unwrap_or_default());
+        let purpose = get_purpose(index);
+        let skip_row_guards = purpose != Purpose::Expectations;
+        let options = RunOptions { skip_row_guards, ..RunOptions::default() };
+        let recording =
+            session.run_write(script, purpose, options, index + 1 < scripts.len()).await?;
         // The request's charge covers a copy of the script.
         let added_bytes = count_memory_bytes(&recording).saturating_sub(count_memory_bytes(script));
         context.memory.add_result_bytes(added_bytes)?;

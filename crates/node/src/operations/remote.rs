@@ -36,7 +36,7 @@ pub async fn run_query(context: &Context<'_>, volume: &VolumeRef, script: &Scrip
         sandbox: Some(sandbox),
         ..RunOptions::default()
     };
-    let output = match SqlSession::new(context, view).run_script(script, &options, false).await {
+    let output = match SqlSession::new(context, view).run_script(script, &options).await {
         Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => {
             bail!(Unavailable, "snapshot {} has expired during the query", info.id.lsn)
         }

@@ -12,14 +12,14 @@ use lazypage_core::{
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
-use lazypage_executor::{RunMode, RunOptions, Sandbox};
+use lazypage_executor::{RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
 use self::{predictions::trace_predictions, refresh::collect_refreshed_pages, sender::PageSender};
 use crate::{
     context::Context,
     request::load_prefetch,
-    sandbox::{Interruption, ScriptOutput, SqlSession, Trace},
+    sandbox::{Interruption, Purpose, ScriptOutput, SqlSession, Trace},
 };
 
 /// Held pages that are read ahead of the scripts on a cold cache.
@@ -140,17 +140,20 @@ async fn trace_scripts(
         }
         let index = position.checked_sub(prelude.len());
         options.discard_changes = index.is_some();
-        options.mode = if index.is_some() { RunMode::Plain } else { RunMode::Replay };
         session.set_pinned(index.is_some_and(|index| index < pinned_count));
         options.allows_stubs = index.is_some_and(|index| index >= pinned_count);
         let run = async {
+            if index.is_none() {
+                let run = session.run_write(script, Purpose::Prefetch, options.clone(), true);
+                return Box::pin(run).await.map(|result| result.map(drop));
+            }
             if accepts_rows
                 && position == 0
                 && let Some(result) = rows::run_for_rows(session, script, &options).await?
             {
                 return Ok(result.map(|output| results.first_output = Some(output)));
             }
-            session.run_script(script, &options, index.is_none()).await.map(|it| it.map(drop))
+            session.run_script(script, &options).await.map(|it| it.map(drop))
         };
         match run.await {
             Ok(result) => results.failures.extend(index.map(|it| it as u32).zip(result.err())),

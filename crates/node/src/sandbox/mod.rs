@@ -14,6 +14,7 @@ mod inline_worker;
 mod job;
 mod penalties;
 mod pipes;
+mod prelude_cache;
 mod protocol;
 mod remote_source;
 mod session;
@@ -36,6 +37,7 @@ pub use self::{
     inline::{InlineRunner, Interruption},
     inline_pool::{InlinePool, MIN_INLINE_WORKER_BYTES},
     penalties::Penalties,
+    prelude_cache::{PRELUDE_CACHE_DIVISOR, PreludeCache, Purpose},
     protocol::Priority,
     session::SqlSession,
     source::{Trace, describe_snapshot},

@@ -14,8 +14,9 @@ use lazypage_shard::SnapshotView;
 use lazypage_transport::batch::yield_if_overdue;
 
 use super::{
-    Changes, InlineRunner, Interruption, PageList, Priority, ScriptResult, Trace,
+    Changes, InlineRunner, Interruption, PageList, Priority, ScriptOutput, ScriptResult, Trace,
     job::{MissPolicy, run_job},
+    prelude_cache::{Purpose, StateDigest, Step},
     protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
     speculation::Speculation,
     worker_pool::WorkerLease,
@@ -48,6 +49,8 @@ pub struct SqlSession<'a> {
     inline_time: Duration,
     repeated_read_count: usize,
     kept_count: u64,
+    /// Names the kept changes. Absent without any, and after a write that is not cached.
+    kept_state: Option<StateDigest>,
     memory: Portion<'a>,
 }
 
@@ -63,6 +66,7 @@ impl<'a> SqlSession<'a> {
             inline_time: Duration::ZERO,
             repeated_read_count: 0,
             kept_count: 0,
+            kept_state: None,
             memory: context.memory.create_portion(),
         }
     }
@@ -92,28 +96,101 @@ impl<'a> SqlSession<'a> {
         self.runner.lock_pages().trace.iter_mut().for_each(|trace| trace.is_pinned = is_pinned);
     }
 
-    /// Runs `script`. With `keeps_changes`, later scripts see its changes. The result has none.
+    /// Runs `script`. Later scripts do not see its changes.
     pub async fn run_script(
         &mut self,
         script: &Script,
         options: &RunOptions,
-        keeps_changes: bool,
     ) -> Result<ScriptResult, Interruption> {
-        let mut result = match self.run_inline(script, options).await {
+        let result = self.run_inline_or_in_worker(script, options).await;
+        self.worker = None;
+        result
+    }
+
+    async fn run_inline_or_in_worker(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+    ) -> Result<ScriptResult, Interruption> {
+        match self.run_inline(script, options).await {
             Err(Interruption::LimitReached) => {
                 self.run_in_worker(script, options, Priority::Low).await
             }
             result => result,
-        }?;
-        let changes = result.as_mut().ok().and_then(|output| output.changes.take());
-        if let Some(changes) = changes.filter(|_| keeps_changes) {
-            match self.keep_changes(changes).await {
-                Err(error) if error.kind == ErrorKind::LimitExceeded => result = Err(error),
-                result => result?,
-            }
         }
+    }
+
+    /// Runs a write of a device in the mode of `purpose`, unless the node has its effect. With
+    /// `keeps_changes`, later scripts see its changes. The result is the part of its recording that
+    /// `purpose` needs.
+    pub async fn run_write(
+        &mut self,
+        script: &Script,
+        purpose: Purpose,
+        options: RunOptions,
+        keeps_changes: bool,
+    ) -> Result<Result<Box<Script>>, Interruption> {
+        let cache = &self.context.node.prelude_cache;
+        let state = match self.kept_count {
+            0 => StateDigest::from_snapshot(self.info),
+            _ => self.kept_state,
+        };
+        let key = state.and_then(|state| state.compute_step_key(script));
+        let cached_step = key.and_then(|key| cache.find_step(key, purpose));
+        let (recording, changes, next_state) = if let Some(step) = cached_step {
+            (step.create_recording(), self.load_step(&step).await?, Some(step.next_state))
+        } else {
+            self.runner.lock_pages().read_indexes = key.map(|_| Vec::new());
+            let options = RunOptions { mode: purpose.get_run_mode(), ..options };
+            let result = self.run_inline_or_in_worker(script, &options).await?;
+            let mut pages = self.runner.lock_pages();
+            let read_indexes = pages.read_indexes.take();
+            let ScriptOutput { recorded_script, changes, .. } = match result {
+                Ok(output) => output,
+                Err(error) => {
+                    self.worker = None;
+                    return Ok(Err(error));
+                }
+            };
+            let step = state.zip(read_indexes).and_then(|(state, read_indexes)| {
+                let (changes, recording) = (changes.as_ref(), recorded_script.as_deref());
+                let find_base = |index| pages.find_page(index).ok();
+                Step::encode_write(state, find_base, purpose, changes, recording, read_indexes)
+            });
+            let next_state = step.as_ref().map(|step| step.next_state);
+            key.zip(step).into_iter().for_each(|(key, step)| cache.insert_step(key, step));
+            (recorded_script.unwrap_or_default(), changes, next_state)
+        };
+        let result = match changes.filter(|_| keeps_changes) {
+            Some(changes) => self.keep_changes(changes, next_state).await,
+            None => Ok(()),
+        };
         self.worker = None;
-        Ok(result)
+        match result {
+            Err(error) if error.kind != ErrorKind::LimitExceeded => Err(error.into()),
+            result => Ok(result.map(|()| recording)),
+        }
+    }
+
+    /// Traces the reads of `step`, and returns its changes.
+    async fn load_step(&mut self, step: &Step) -> Result<Option<Changes>, Interruption> {
+        metrics::counter!("lazypage_prelude_cache_hits_total").increment(1);
+        yield_if_overdue().await;
+        // SQLite's page cache lacks these changes.
+        self.runner.release_connection();
+        self.runner.lock_pages().trace_pages(&step.read_indexes)?;
+        let mut base_pages = Vec::new();
+        for index in step.list_base_indexes() {
+            let result = self.runner.lock_pages().find_page(index);
+            base_pages.push(match result {
+                Err(Interruption::PageMiss(_)) => {
+                    self.fetch_page(index).await?;
+                    self.runner.lock_pages().find_page(index)?
+                }
+                result => result?,
+            });
+        }
+        Ok(step.decode_changes(base_pages, self.info.page_size.as_usize())?)
     }
 
     /// Runs `script` inline, again after each page that it has to wait for.
@@ -267,7 +344,11 @@ impl<'a> SqlSession<'a> {
         }
     }
 
-    async fn keep_changes(&mut self, changes: Changes) -> Result<()> {
+    async fn keep_changes(
+        &mut self,
+        changes: Changes,
+        next_state: Option<StateDigest>,
+    ) -> Result<()> {
         let Changes { page_count, pages: mut batch, has_more, .. } = changes;
         let mut kept_bytes = self.runner.lock_pages().overlay.count_bytes();
         let mut changed = PageList::new();
@@ -294,14 +375,16 @@ impl<'a> SqlSession<'a> {
             }
         }
         self.kept_count += 1;
+        self.kept_state = next_state;
         let mut pages = self.runner.lock_pages();
         pages.overlay.truncate_pages(page_count);
         pages.overlay.insert_pages(self.kept_count, changed);
         pages.applied_page_count = pages.applied_page_count.min(page_count);
         pages.snapshot.page_count = page_count;
         // Versions are hashes, so no snapshot has this one.
-        pages.snapshot.version = pages.snapshot.version.wrapping_add(1);
-        let version = pages.snapshot.version;
+        let version =
+            next_state.map_or(pages.snapshot.version.wrapping_add(1), StateDigest::get_version);
+        pages.snapshot.version = version;
         drop(pages);
         self.runner.confirm_changes(version);
         Ok(())

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 
 use super::{Interruption, speculation::SpeculativeMisses};
 
+const MAX_READ_COUNT: usize = 16_384;
+
 /// Describes a snapshot to the VFS.
 pub fn describe_snapshot(info: &SnapshotInfo) -> SourceSnapshot {
     SourceSnapshot { page_count: info.page_count, version: u128::from_le_bytes(info.id.hash.0) }
@@ -39,6 +41,8 @@ pub struct Pages {
     /// Pages of `view` that were missed. They stay here even if the shared cache evicts them.
     pub fetched: HashMap<PageIndex, Bytes>,
     pub trace: Option<Trace>,
+    /// If present, it receives the applied pages that scripts read. It is dropped at [`MAX_READ_COUNT`].
+    pub read_indexes: Option<Vec<PageIndex>>,
     /// Set during a speculative run.
     pub speculative_misses: Option<SpeculativeMisses>,
     /// The rowids whose assumed fates the last script has asked about.
@@ -57,6 +61,7 @@ impl Pages {
             applied_page_count,
             fetched,
             trace,
+            read_indexes: None,
             speculative_misses,
             requested_rowids,
         }
@@ -71,8 +76,14 @@ impl Pages {
         self.trace.as_ref().is_some_and(|trace| trace.is_pinned)
     }
 
-    /// Adds the applied pages among `indexes` to the trace, if there is one.
+    /// Adds the applied pages among `indexes` to the trace and to `read_indexes`, if they are present.
     pub fn trace_pages(&mut self, indexes: &[PageIndex]) -> Result<(), Interruption> {
+        if self.speculative_misses.is_none()
+            && let Some(mut read_indexes) = self.read_indexes.take()
+        {
+            read_indexes.extend(indexes.iter().filter(|index| self.is_applied(**index)));
+            self.read_indexes = (read_indexes.len() < MAX_READ_COUNT).then_some(read_indexes);
+        }
         for &index in indexes {
             if self.is_applied(index)
                 && let Some(trace) =
