@@ -27,7 +27,7 @@ pub use self::scheduler::ScheduledRequest;
 use self::{
     controller::{Controller, PERIOD},
     queue::{Entry, RequestKind, VolumeKey},
-    scheduler::Scheduler,
+    scheduler::{Priority, Scheduler},
     volume_limiter::Arrival,
     wake_limiter::WakeSource,
 };
@@ -42,6 +42,13 @@ mod wake_limiter;
 const RETRY_AFTER_MS: std::ops::Range<u64> = 300..1500;
 /// A socket drops datagrams before they have waited longer, however long it stays full.
 const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(600);
+
+/// On a saturated volume, later requests overtake a fetch for this long per write of its prelude.
+/// Writes are deferred, and fetches are not. So the fetches of devices with a backlog would otherwise
+/// take the time that their own writes need (journal/decisions/prelude-cache.md).
+const SLACK_PER_PRELUDE_WRITE: Duration = Duration::from_secs(1);
+/// Well below a client's default timeout.
+const MAX_FETCH_SLACK: Duration = Duration::from_secs(8);
 
 struct Shared {
     controller: Mutex<Controller<oneshot::Sender<()>>>,
@@ -139,13 +146,10 @@ impl Admission {
         volume: &VolumeRef,
         operation: &Operation,
     ) -> Option<ScheduledRequest<'_>> {
-        // All other writers wait for the holder of a reservation.
-        let is_urgent = match operation {
-            Operation::Exchange(exchange) => exchange.ticket.is_some(),
-            Operation::Fetch { .. } | Operation::Query(_) | Operation::Execute(_) => false,
-            _ => return None,
-        };
-        Some(self.scheduler.register_request(compute_volume_key(volume), is_urgent))
+        Some(
+            self.scheduler
+                .register_request(compute_volume_key(volume), choose_priority(operation)?),
+        )
     }
 
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
@@ -176,6 +180,22 @@ impl Admission {
 
 fn compute_volume_key(volume: &VolumeRef) -> VolumeKey {
     compute_checksum(volume.name.as_bytes())
+}
+
+/// Returns `None` if `operation` runs no SQL of a device.
+fn choose_priority(operation: &Operation) -> Option<Priority> {
+    let prelude_count = match operation {
+        // All other writers wait for the holder of a reservation.
+        Operation::Exchange(exchange) if exchange.ticket.is_some() => {
+            return Some(Priority::Urgent);
+        }
+        Operation::Exchange(_) | Operation::Query(_) | Operation::Execute(_) => 0,
+        Operation::Fetch { prefetch, .. } => {
+            u32::try_from(prefetch.prelude.len()).unwrap_or(u32::MAX)
+        }
+        _ => return None,
+    };
+    Some(Priority::Slack((SLACK_PER_PRELUDE_WRITE * prelude_count).min(MAX_FETCH_SLACK)))
 }
 
 /// Returns `None` if `operation` is never deferred. A fetch continues admitted work, and the

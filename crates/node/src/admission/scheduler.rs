@@ -2,8 +2,8 @@
 //!
 //! A request needs one of its volume's permits from its wake-up to the end of the following poll. It
 //! holds none while it waits for anything else, so no code has to release one. The runtime's queue
-//! therefore has only a few requests of each volume. The others wait here, the oldest first.
-//! See `journal/decisions/volume-admission.md`.
+//! therefore has only a few requests of each volume. The others wait here, in the order of their
+//! [`Priority`]. See `journal/decisions/volume-admission.md`.
 //!
 //! A task of an endpoint's batch needs no permit, which it would hold until the next tick. It leaves
 //! the batch if its volume has a queue.
@@ -15,16 +15,27 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Wake, Waker, ready},
+    time::Duration,
 };
 
 use futures::task::AtomicWaker;
 use lazypage_transport::batch::{is_in_batch, leave_batch, run_time_slice};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::queue::VolumeKey;
 
-/// The order of the waiting requests: whether it is not urgent, and its arrival number.
-type Rank = (bool, u64);
+/// The order of the waiting requests: the deadline unless it is urgent, and its arrival number.
+type Rank = (Option<Instant>, u64);
+
+/// Decides which waiting request of a volume runs next. It delays no request while a permit is free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// It precedes all others.
+    Urgent,
+    /// The earliest deadline is first. That of this request is its arrival time plus this slack.
+    Slack(Duration),
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -118,8 +129,12 @@ impl Scheduler {
         Self { permit_count, volumes: Mutex::default() }
     }
 
-    /// Registers a request of `volume`. If `is_urgent`, it precedes the others.
-    pub fn register_request(&self, volume: VolumeKey, is_urgent: bool) -> ScheduledRequest<'_> {
+    /// Registers a request of `volume`.
+    pub fn register_request(&self, volume: VolumeKey, priority: Priority) -> ScheduledRequest<'_> {
+        let deadline = match priority {
+            Priority::Urgent => None,
+            Priority::Slack(slack) => Some(Instant::now() + slack),
+        };
         let create_state =
             || VolumeState { free_permit_count: self.permit_count, queue: BTreeMap::new() };
         let volumes = &mut *self.volumes.lock();
@@ -129,7 +144,7 @@ impl Scheduler {
         *request_count += 1;
         let request = Arc::new(Request {
             volume: state.clone(),
-            rank: (!is_urgent, volumes.arrival_count),
+            rank: (deadline, volumes.arrival_count),
             status: Status::Idle.into(),
             task_waker: AtomicWaker::new(),
         });
@@ -211,6 +226,8 @@ mod tests {
 
     use super::*;
 
+    const NORMAL: Priority = Priority::Slack(Duration::ZERO);
+
     /// Receives the name of a request at each of its polls.
     type PollLog = Arc<Mutex<Vec<usize>>>;
 
@@ -227,12 +244,12 @@ mod tests {
         .await;
     }
 
-    /// Runs requests of three polls each, given by volume and urgency. Returns the index of
+    /// Runs requests of three polls each, given by volume and priority. Returns the index of
     /// the request of each poll.
-    async fn list_polls(requests: Vec<(VolumeKey, bool)>) -> Vec<usize> {
+    async fn list_polls(requests: Vec<(VolumeKey, Priority)>) -> Vec<usize> {
         let (scheduler, log) = (Arc::new(Scheduler::new(1)), PollLog::default());
         let mut tasks = JoinSet::new();
-        for (index, (volume, is_urgent)) in requests.into_iter().enumerate() {
+        for (index, (volume, priority)) in requests.into_iter().enumerate() {
             let (scheduler, log) = (scheduler.clone(), log.clone());
             tasks.spawn(async move {
                 let work = async {
@@ -241,7 +258,7 @@ mod tests {
                         yield_once().await;
                     }
                 };
-                scheduler.register_request(volume, is_urgent).run_work(work.boxed()).await;
+                scheduler.register_request(volume, priority).run_work(work.boxed()).await;
             });
         }
         tasks.join_all().await;
@@ -251,8 +268,8 @@ mod tests {
 
     #[tokio::test]
     async fn backlog_runs_in_order_and_after_the_request_of_another_volume() {
-        let mut requests = vec![(1, false); 40];
-        requests.push((2, false));
+        let mut requests = vec![(1, NORMAL); 40];
+        requests.push((2, NORMAL));
         let mut polls = list_polls(requests).await;
         assert_eq!(polls[..6], [0, 40, 40, 40, 0, 0]);
         polls.retain(|index| *index != 40);
@@ -261,10 +278,32 @@ mod tests {
 
     #[tokio::test]
     async fn urgent_request_does_not_wait_for_a_backlog() {
-        let mut requests = vec![(1, false); 40];
-        requests.push((1, true));
+        let mut requests = vec![(1, NORMAL); 40];
+        requests.push((1, Priority::Urgent));
         let polls = list_polls(requests).await;
         assert_eq!(polls[..6], [0, 0, 40, 40, 40, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_with_slack_follows_only_those_that_arrive_before_its_deadline() {
+        let (scheduler, log) = (Scheduler::new(1), PollLog::default());
+        let mut requests = Vec::new();
+        // One request arrives in each second.
+        for slack_ms in [0, 2500, 0, 0, 0] {
+            let slack = Duration::from_millis(slack_ms);
+            requests.push(scheduler.register_request(1, Priority::Slack(slack)));
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let runs = requests.iter().enumerate().map(|(index, request)| {
+            let log = &log;
+            let work = async move {
+                yield_once().await;
+                log.lock().push(index);
+            };
+            request.run_work(work.boxed())
+        });
+        futures::future::join_all(runs).await;
+        assert_eq!(*log.lock(), [0, 2, 3, 1, 4]);
     }
 
     /// Each request waits for an event of the next one, which is younger. Some are cancelled.
@@ -288,7 +327,7 @@ mod tests {
                 };
                 let is_cancelled = random.random_bool(0.3);
                 let task = tasks.spawn(async move {
-                    let request = scheduler.register_request(1, false);
+                    let request = scheduler.register_request(1, NORMAL);
                     request.run_work(work.boxed()).await;
                     usize::from(!is_cancelled)
                 });

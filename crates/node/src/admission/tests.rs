@@ -181,3 +181,14 @@ fn node_is_saturated_only_while_its_delay_lasts() {
         assert_eq!(controller.is_saturated(), expected, "{delay_ms} ms");
     }
 }
+
+#[test]
+fn slack_of_a_fetch_grows_with_its_prelude_up_to_a_limit() {
+    let priorities = [0, 1, 3, 64].map(|write_count| {
+        let prelude = vec![Default::default(); write_count];
+        let prefetch = lazypage_core::wire::Prefetch { prelude, ..Default::default() };
+        choose_priority(&Operation::Fetch { lsn: None, prefetch })
+    });
+    let expected = [0, 1, 3, 8].map(|seconds| Some(Priority::Slack(Duration::from_secs(seconds))));
+    assert_eq!(priorities, expected);
+}
