@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures goodput and latency under overload, on nodes that have one core each.
+"""Measures goodput and latency under overload, by default on nodes that have one core each.
 
 Usage: overload.py [OPTION...] volume|neighbors|wakes|largest
 
@@ -274,14 +274,15 @@ def compare_neighbors(options: argparse.Namespace, capacity: float) -> None:
 
 
 def measure_largest(options: argparse.Namespace) -> None:
-    """Runs national.toml without its small databases. The servers may use every core."""
+    """Runs national.toml without its small databases, through measure.py."""
     header, *tables = re.split(r"(?m)^(?=\[\[)", (ROOT / "workloads/national.toml").read_text())
     header = header.replace('["enterprise.toml"]', f'["{ROOT}/workloads/enterprise.toml"]')
     with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
         workload_path, report_path = Path(directory_name, "a.toml"), Path(directory_name, "report")
         workload_path.write_text(header + "".join(text for text in tables if '"largest"' in text))
-        command = [options.binaries / "lazypage-sim", "run", workload_path, "--mode", "checked"]
-        command += ["--skip-integrity-check", "--report", report_path]
+        command = [ROOT / "benchmarks/measure.py", workload_path, "--report", report_path]
+        command += ["--binary-directory", options.binaries]
+        command += ["--cores-per-node", str(options.cores_per_node)]
         command += ["--history", Path(directory_name, "history")] if options.check_history else []
         command += ["--cache-dir", options.cache_dir] if options.cache_dir else []
         subprocess.run(command, check=False)
@@ -302,6 +303,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--loads", type=float, nargs="*", default=[0.8, 1.0, 1.25])
     parser.add_argument("--run-count", type=int, default=3, help="of the runs in overload")
     parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--cores-per-node", type=int, default=8, help="of the scenario `largest`")
     parser.add_argument("--writers", type=int, default=900)
     parser.add_argument("--step", default="contended_update", help="what each writer runs")
     parser.add_argument("--databases", type=int, default=300, help="of the scenario `wakes`")

@@ -89,6 +89,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [connection-pool](decisions/connection-pool.md): SQLite connections are pooled by schema.
 - [overload](decisions/overload.md): One controller admits requests, so that an overloaded node keeps serving.
 - [volume-admission](decisions/volume-admission.md): A node admits requests by volume, and checks a write before it runs any SQL.
+- [prelude-cache](decisions/prelude-cache.md): A node keeps the effects of devices' unsynced writes, and serves a saturated volume's writes before their fetches.
 - [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.
 - [quic-loop](decisions/quic-loop.md): One loop drives all connections of a QUIC socket.
 - [node-cpu](decisions/node-cpu.md): Work that a node does not need to do.

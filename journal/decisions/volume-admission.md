@@ -152,9 +152,10 @@ These precede the two changes of the previous section. Unless a row says otherwi
 
 The remaining loss is SQL: 4.3 runs per commit in overload, against 2.7 at capacity. By estimate, preludes add 0.8, the recordings of blocked writes 0.4, and further conflicts the rest.
 
+[prelude-cache.md](prelude-cache.md) continues from here.
+
 ## Left open
 
-- **Keep a recording's changed pages**, keyed by its snapshot and the hash of its scripts. The next prelude of that device, also of a read, would then run no SQL.
 - **Leave a deferred volume's connections out of the tick's count.** That would cost it CPU time.
 - **The window is not stored.** A restart costs one large request, whose deferral or conflict closes the window again.
 - **`submit_script` can wait for a fetch**, once the replica has more than 64 writes or 128 KiB of them to replay. `queue_script` never uses the network.
