@@ -49,6 +49,8 @@ Three 4-core VMs, `soak.toml` in script mode at 1,665 commits/s for 50 s, one ru
 The differences are 1 to 3%, near the noise. The last setting keeps every partly used huge page, so it was not chosen.
 The delay of 10 s was not measured by itself.
 
+Nodes have since adopted the last setting ([huge-pages](huge-pages.md)). Stores keep the second.
+
 ## Result
 
 In 30 minutes at 3,000 commits/s, each node stayed within 10% from minute 18 on, at 3.7 to 4.4 GB (`results-storage.md`). That

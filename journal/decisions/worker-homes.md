@@ -15,3 +15,21 @@ The cluster's executable had no symbols, so this cause was first inferred from t
 | Is full, and runs a job of the same volume | Another worker | The same. Such a volume is busy enough to stay in several workers |
 | Is full, and runs a job of another volume | Another worker | The thread waits up to 2 ms. Then the volume gets a new home |
 | Is full, and reserved for a busy volume's writes | Another worker, each time | The volume gets a new home |
+
+## What it gains
+The load is the wake of `national.toml` on one node with four cores: 1,000 small volumes, 2,800 devices in 24 s, and `inline_sql_memory_bytes` of 512 MiB. So each
+worker has the memory that it has on eight cores. The variants ran side by side on an idle AMD EPYC VM, with a temporary switch, and with huge pages.
+
+| Round | Before, ms per commit | After | Of that, workers | p99 of a wake, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 3.019 | 2.897 | 1.249 to 1.106 | 1,447 to 1,432 |
+| 2 | 3.456 | 3.171 | 1.540 to 1.271 | 1,452 to 1,453 |
+
+That is 4 and 8% of the servers' time, and 11 and 17% of the workers'. Both variants load each volume at least once in so short a run.
+
+## What remains
+- The jobs of a busy volume also wait while its home runs another volume's job, although other workers have its catalog. That blocks several threads for up to 2 ms.
+- At scale 1, a worker asks the node for 9 pages per commit, against 1.3 at scale 0.1. The page tables have 3/16 of `memory_cache_bytes`, or about 85,000 pages,
+  and get about 16,000 pages a second (estimated). So a volume's schema pages leave them between two of its wakes. A larger share for the tables, at the cost of the blocks, was not tried.
+  With a store on the same machine, the kernel caches many of those blocks too.
+- ANALYZE gives most volumes their own copy of each statement ([shared-schemas](shared-schemas.md#what-remains)).
