@@ -26,6 +26,7 @@ from common import (
     PINNED_QUERY,
     RECOVERY_TIMEOUT_SECONDS,
     SCAN_QUERY,
+    TOKEN_SECONDS,
     TOTAL_QUERY,
     Event,
     Mode,
@@ -63,7 +64,7 @@ class BindingDevice(Workload):
 
         def refresh_token() -> str:
             self.recorder.record_event("token_refresh")
-            return config.create_token("6s")
+            return config.create_token(f"{TOKEN_SECONDS}s")
 
         self.client = lazypage.Client(
             config.get_client_config(),

@@ -22,6 +22,7 @@ from common import (
     JOB_QUERY,
     LIST_QUERY_PREFIX,
     RECOVERY_TIMEOUT_SECONDS,
+    TOKEN_SECONDS,
     TOTAL_QUERY,
     TRANSIENT_ERRORS,
     Event,
@@ -688,6 +689,16 @@ class VolumeChecker:
             self.add_violation("WrongRead", f"LSN {lsn} is not in the journal", events[0])
 
 
+def has_outlasted_token(call: Event, events: list[Event]) -> bool:
+    """Returns whether a token that was refreshed during `call` has also expired during it."""
+    return any(
+        event["type"] == "token_refresh"
+        and event["process"] == call.get("process")
+        and call["start"] < event["time"] < call["time"] - (TOKEN_SECONDS - 1)
+        for event in events
+    )
+
+
 def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
     violations: list[Violation] = []
     counts: Counter[str] = Counter()
@@ -717,6 +728,10 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             # The device hides a queued parent that depends on a refused write.
             is_documented = is_documented or (
                 event["type"] == "write" and "FOREIGN KEY" in event.get("message", "")
+            )
+            # A call refreshes its token at most twice.
+            is_documented = is_documented or (
+                error == "TokenExpired" and has_outlasted_token(event, events)
             )
             if error not in expected_errors and not is_documented and not is_repetition:
                 violations.append(Violation(f"UnexpectedError/{error}", describe_event(event)))

@@ -25,6 +25,8 @@ SHARD_COUNT = 3
 REVOCATION_DELAY_SECONDS = 3.0
 # The times of commits and restore points are truncated to this.
 TIME_RESOLUTION_SECONDS = 0.001
+# The lifetime of a refreshed token. Its expiry is truncated to a whole second.
+TOKEN_SECONDS = 6
 RELAY_HOST = "127.0.0.3"
 # `run_main` fills NODES according to --node-count.
 NODES = ["node1", "node2", "node3"]

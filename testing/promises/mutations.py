@@ -31,6 +31,10 @@ def generate_added_events(
         "RevokedDeviceServed": [interval | {"type": "revocation", "target": sync["device"]}],
         "DeletedVolumeServed": [interval | {"type": "deletion"}],
         "UnfoundedRefusal": [call | {"type": "sync", "error": "VolumeNotFound"}],
+        "UnexpectedError/TokenExpired": [
+            call | {"type": "token_refresh", "time": sync["start"] + 0.5},
+            call | {"type": "sync", "error": "TokenExpired"},
+        ],
         "PinNotResident": [failed_read | {"is_pinned": True}],
         "NotResidentOnline": [failed_read | {"is_online": True}],
         "NamedSnapshotExpired": [expiry | {"is_named": True}],
