@@ -56,7 +56,7 @@ Only `check-release` runs the promise check with five or six nodes, drains, corr
 | Admission protects other volumes | Unit tests and benchmarks; no fault | The unit tests |
 | Without request budget, leases hold, a rebuild loses at most 30 s, and a purge is not delayed | `budget.rs`; `leased_snapshots_survive_faults_without_a_request_budget` | Yes, on a simulated store |
 
-**No checker under faults** covers Kotlin, Swift, Amazon S3, or a device's real power loss. The self-test has 55 mutations of a fixed history, 14 of
+**No checker under faults** covers Kotlin, Swift, Amazon S3, or a device's real power loss. The self-test has 56 mutations of a fixed history, 14 of
 them for forks, `--at`, the feed and backups. Those show that each oracle can fail; the product itself was not mutated for them.
 
 ## Attempts to break three features
@@ -66,9 +66,37 @@ Each had about ten minutes, on 44d98158.
 | Feature | Attempt | Result |
 | --- | --- | --- |
 | Browser transactions and watches | 470 increments from 14 tabs that crashed, closed or froze. Caught errors, `OR ROLLBACK` and COMMIT in a callback | None lost or repeated; every watch ended on the last value |
-| `useQuery` | A table that is missing, altered, dropped and created again; a refused write; a restore; a recreated volume | Right rows each time. An `undefined` parameter threw during the render, which unmounted the page |
+| `useQuery` | A table that is missing, altered, dropped and created again; a refused write; a restore; a recreated volume | Right rows each time. An `undefined` parameter threw during the render, which unmounted the page; fixed in 35891396 |
 | The replica pool | 2,244 acknowledged writes of four users under one root, with workers killed | None lost, repeated or committed under another device |
-| | A renewed token in the configuration file | The retained replica kept the expired one, so each `connect` failed |
-| | A refused write under a root | The next user took its directory, and could list that write |
+| | A renewed token in the configuration file | The retained replica kept the expired one, so each `connect` failed; fixed in 55ff9cfd |
+| | A refused write under a root | The next user took its directory, and could list that write; fixed in 55ff9cfd |
 | | A revoked user's write in a shared directory that `replica` names | The next user uploaded it, as P12's limits say |
 | The request budget | 96 shards with writes for 3 minutes on an S3 mock; the budget was spent after 50 s | The log stayed under 1.5 MB, and the backup's lag under 6.5 s at `--interval 5s`. Purges erased their bytes in 25 s, and in 2 s with a killed leader. A rebuild lost at most 27.5 s |
+
+## Rehearsals
+
+All ran on the code of 8f9a9350, on 24 cores that other builds and tests shared, at load averages of 40 to 400. No run lost a commit or gave a
+wrong answer. A run that ends with `StuckCluster` may skip the comparison with the model.
+
+| Seeds | Clusters | Commits: model, simulator | Result |
+| --- | --- | --- | --- |
+| 5001 | 3 nodes, before any change to the check | 4,048 | Passed |
+| 1, 2 | CI's pair | 12,231 | Both failed with `StaleBackup`. The guarantees named the wrong time |
+| 6100 | 3 nodes | 6,765 | Passed |
+| 6101, 6102, 6103 | 3, 5 and 6 nodes | Not compared | **Failed:** a wiped store was not ready within 60 s. It was still being refilled, on a saturated disk |
+| 6104 | 3 nodes on SeaweedFS | 3,835 | **Failed:** a restarted process waited for a dead node. Probably K480, which it revealed: another test's node had deleted all sync records |
+| 6201, 6202 | The faults of 6104, repeated | 3,837 | Passed |
+| 6300, 6301, 6303 | 3, 5 and 3 nodes, with the simulator | 7,196 | **Failed:** faults began during the simulator's setup. 6303 also had `TokenExpired` |
+| 6302 | 6 nodes, with the simulator | Not compared | **Failed:** leaders kept losing their quorum, behind the check's proxy |
+| 6401 | 6 nodes, with the simulator | 6,890 | **Failed:** 17,527 unresolved writes on caches of 256 KiB, and `TokenExpired` |
+| 6402 | 5 nodes, with the simulator and 32 MiB | 2,545; 23,301 | Passed |
+| 1, 2 | CI's pair | 7,879 | Passed. One earlier start of seed 2 found its ports in use |
+| 6500 | 3 nodes, with the simulator | 4,496; 36,601 | **Failed:** 31 writes were unresolved after the drain of 90 s, while the backlog was still shrinking |
+| 6501 | 5 nodes, with the simulator | 4,683; 38,234 | **Failed:** a replaced store was not ready within 60 s |
+| 6502 | 6 nodes in zones | 3,706 | **Failed:** `TokenExpired` |
+| 6503 | 3 nodes on SeaweedFS | 3,768 | Passed |
+
+A call refreshes its token at most twice, and the check's tokens last 6 s. So `TokenExpired` was true for those calls of 14 to 18 s. The checker now accepts
+it only if a token was refreshed during the call, at least 5 s before its end. No time limit was changed.
+
+A store sends two copies at a time. On the saturated machine it refilled about 5 objects a second, of a permitted 48. That was not investigated further.
