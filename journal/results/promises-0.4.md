@@ -97,6 +97,6 @@ wrong answer. A run that ends with `StuckCluster` may skip the comparison with t
 | 6503 | 3 nodes on SeaweedFS | 3,768 | Passed |
 
 A call refreshes its token at most twice, and the check's tokens last 6 s. So `TokenExpired` was true for those calls of 14 to 18 s. The checker now accepts
-it only if a token was refreshed during the call, at least 5 s before its end. No time limit was changed.
+it only if two refreshed tokens arrived during the call, and both were requested at least 5 s before its end. No time limit was changed.
 
 A store sends two copies at a time. On the saturated machine it refilled about 5 objects a second, of a permitted 48. That was not investigated further.

@@ -63,8 +63,9 @@ class BindingDevice(Workload):
         has_short_token = config.role == "writer" and self.random.random() < 0.3
 
         def refresh_token() -> str:
-            self.recorder.record_event("token_refresh")
-            return config.create_token(f"{TOKEN_SECONDS}s")
+            start_time, token = time.monotonic(), config.create_token(f"{TOKEN_SECONDS}s")
+            self.recorder.record_event("token_refresh", start=start_time)
+            return token
 
         self.client = lazypage.Client(
             config.get_client_config(),

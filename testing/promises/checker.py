@@ -689,12 +689,13 @@ class VolumeChecker:
             self.add_violation("WrongRead", f"LSN {lsn} is not in the journal", events[0])
 
 
-def has_outlasted_token(call: Event, events: list[Event]) -> bool:
-    """Returns whether a token that was refreshed during `call` has also expired during it."""
-    return any(
+def count_outlasted_tokens(call: Event, events: list[Event]) -> int:
+    """Counts the refreshed tokens that arrived during `call`, and may have expired during it."""
+    return sum(
         event["type"] == "token_refresh"
         and event["process"] == call.get("process")
-        and call["start"] < event["time"] < call["time"] - (TOKEN_SECONDS - 1)
+        and call["start"] < event["time"]
+        and event["start"] + TOKEN_SECONDS - 1 < call["time"]
         for event in events
     )
 
@@ -731,7 +732,7 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             )
             # A call refreshes its token at most twice.
             is_documented = is_documented or (
-                error == "TokenExpired" and has_outlasted_token(event, events)
+                error == "TokenExpired" and count_outlasted_tokens(event, events) >= 2
             )
             if error not in expected_errors and not is_documented and not is_repetition:
                 violations.append(Violation(f"UnexpectedError/{error}", describe_event(event)))

@@ -32,8 +32,9 @@ def generate_added_events(
         "DeletedVolumeServed": [interval | {"type": "deletion"}],
         "UnfoundedRefusal": [call | {"type": "sync", "error": "VolumeNotFound"}],
         "UnexpectedError/TokenExpired": [
-            call | {"type": "token_refresh", "time": sync["start"] + 0.5},
-            call | {"type": "sync", "error": "TokenExpired"},
+            call | {"type": "token_refresh"},
+            call | {"type": "token_refresh", "start": sync["time"] + 8, "time": sync["time"] + 9},
+            call | {"type": "sync", "error": "TokenExpired", "time": sync["time"] + 10},
         ],
         "PinNotResident": [failed_read | {"is_pinned": True}],
         "NotResidentOnline": [failed_read | {"is_online": True}],
