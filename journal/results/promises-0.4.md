@@ -95,6 +95,7 @@ wrong answer. A run that ends with `StuckCluster` may skip the comparison with t
 | 6501 | 5 nodes, with the simulator | 4,683; 38,234 | **Failed:** a replaced store was not ready within 60 s |
 | 6502 | 6 nodes in zones | 3,706 | **Failed:** `TokenExpired` |
 | 6503 | 3 nodes on SeaweedFS | 3,768 | Passed |
+| 6601, 6602 | 5 nodes with the simulator; 6 nodes in zones | 9,783; 23,009 | Passed |
 
 A call refreshes its token at most twice, and the check's tokens last 6 s. So `TokenExpired` was true for those calls of 14 to 18 s. The checker now accepts
 it only if two refreshed tokens arrived during the call, and both were requested at least 5 s before its end. No time limit was changed.
