@@ -115,7 +115,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [voter-demotion](decisions/voter-demotion.md): A leader demotes a silent voter, so that one dead node blocks no restart.
 - [placement](decisions/placement.md): Replicas lie on a ring, and leadership follows load.
 - [sync-record](decisions/sync-record.md): A record in the machine's memory lets a restarted process rejoin with a majority.
-- [zone-failure](decisions/zone-failure.md): A device learns its leader's successor, and leadership returns slowly.
+- [zone-failure](decisions/zone-failure.md): A device learns its leader's successor, and each shard moves once at a failure and once at the return.
 - [zones](decisions/zones.md): Every rule counts failure domains in place of servers.
 
 ## Storage

@@ -47,10 +47,41 @@ its store was repairing, and its caches were empty. The peak did not appear in t
 A standby takes the same load without a peak, and it differs in having followed the log. So a busy shard now waits a random 4 to 14 s after the
 node's first reply. An idle shard still returns at once, and a stopping node still hands over to any voter.
 
-**Its effect is not measured.** The one attempt ran on a loaded machine, where the simulator itself lagged by 4 s. Run `benchmarks/zone_failure.py` on an idle one.
-If the peak remains, look next at the wake limiter: a new process starts it from a rate near zero, and a refused device retries the same node for up to 9 s.
+That delay was landed without a measurement, and its premise was wrong.
+
+## The real causes
+Cold caches were the wrong guess. At scale 0.02, six 1-core nodes showed no peak. So a second workload gave the largest volume 220 commits/s,
+near the capacity of its 2-core node, with 30 ms of storage latency. A new leader of that volume made 100 to 350 gets in its first two seconds,
+and hardly any later. Each *transfer*, however, failed 40 to 60 requests and left a backlog. The nodes' logs showed far more transfers than needed.
+
+| Cause | Change |
+| --- | --- |
+| All shards of a dead node had the same standby. Their ids are six apart, and the rotation divided the id by three. The survivors led 8, 8, 4 and 4 shards | It divides by the number of nodes. They lead 6 each |
+| After `dead_node_timeout`, the planner evened that out, which moved the busiest shard a second time | Nothing is left to even out. While a zone is down, the planner also prefers the standby to a position on the ring |
+| At the return, the preferred leader was still a learner, so the shard first went to the standby. That new leader had not seen the absence, and passed the shard on 0.5 s later. **The delay never applied** | A busy shard waits for a learner too, and a warm-up starts at the promotion |
+| A returning node got other shards than it had led, so sleeping devices went to the wrong node | Among equal choices, the planner returns a node's initial shards |
+| One node of the zone reported first, and got its peer's replicas. They moved back during the next 23 s | A returned node waits up to `dead_node_timeout` for the dead nodes of its zone |
+
+One run each, with the first four changes together. A sixth of the wakes are those of the largest volume, and a second has 40 wakes, so its p99 is its maximum.
+
+| | Before | After |
+| --- | --- | --- |
+| Changes of leader, of which the busiest shard's | 21; 4 | 16; 2 |
+| The busiest shard returns after, s | 0.7 | 10.3 |
+| Slowest wake from the dead timeout until the return, s | 4.7 | 3.2 |
+| Slowest wake after the return, s | 3.8 | 2.4 |
+| Slowest wake earlier in the outage, s | 3.9 | 4.4 |
+
+The last row is the busiest volume at its capacity, which these changes do not affect.
+
+Six 4-core servers at scale 0.3 confirmed the first three causes before the changes, and showed the fifth. Two survivors used 2.5 to 3.0 cores, and the others 1.6 to 1.8.
+That run's latencies are invalid, since a load generator lost most of its CPU time to its host. The fifth change has only a test on simulated time.
+
+The changes have two costs. While its preferred leader is a learner, a busy shard stays on its current leader even if the standby is available again. And if
+only a part of a zone returns, its repair starts 30 s later.
 
 ## Not done
 - A hedged first flight is refused if the dead leader had already committed its lease. The call then goes to a third node, and loses 0.9 s. It could repeat the request on the same connection.
 - The browser client ignores `Route`, so it learns no successor.
-- No run used separate machines.
+- The standbys alternate exactly only for the shards of a new cluster. After nodes are added, a node's shards have other ids.
+- A returning node learns the hot pages only with the leader's next report, up to 30 s later.
