@@ -280,7 +280,8 @@ def measure_largest(options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
         workload_path, report_path = Path(directory_name, "a.toml"), Path(directory_name, "report")
         workload_path.write_text(header + "".join(text for text in tables if '"largest"' in text))
-        command = [ROOT / "benchmarks/measure.py", workload_path, "--report", report_path]
+        command: list[str | Path] = [ROOT / "benchmarks/measure.py", workload_path]
+        command += ["--report", report_path]
         command += ["--binary-directory", options.binaries]
         command += ["--cores-per-node", str(options.cores_per_node)]
         command += ["--history", Path(directory_name, "history")] if options.check_history else []

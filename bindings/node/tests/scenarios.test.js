@@ -45,7 +45,7 @@ test("useQuery renders each change, never the rows of earlier parameters, and en
   const waitForText = (text) => page.getByText(text).waitFor();
   await page.evaluate(() => void (globalThis.root = globalThis.bundle.renderPage(globalThis.replica)));
   await waitForText("1,scheduled");
-  await waitForText("InvalidArgument");
+  await page.getByText("InvalidArgument", { exact: true }).waitFor();
   runSql("react", "UPDATE job SET status = 'on site' WHERE id = 1");
   await waitForText("1,on site");
   await page.getByRole("button", { name: "Finish" }).click();
