@@ -6,9 +6,9 @@
 
 Run it from the project's root after `cargo build --release`. Further arguments of `run` go to
 `lazypage-sim run`. Object storage has a delay of 30 ms. The three nodes' memory caches together
-hold a tenth of the data, and so do their disk caches. The defaults need 20 GB of memory, 12 GB of
-disk and `ss`. The exit code is 1 if the run fails, or if the last of its six intervals exceeds the
-second by more than 10% in a p99, in CPU time per commit or in memory.
+hold about a tenth of the data, and so do their disk caches. The defaults need 25 GB of memory, 12
+GB of disk and `ss`. The exit code is 1 if the run fails, or if the last of its six intervals
+exceeds the second by more than 10% in a p99, in CPU time per commit or in memory.
 """
 
 import argparse
@@ -32,8 +32,8 @@ from typing import Any
 
 from soak import Sample, fetch_metrics
 
-DATA_BYTES_AT_SCALE_1 = 75e9
-NODE_COUNT = 3
+# For each of three nodes. The databases have 59 GB at the start, and grow.
+CACHE_BYTES_AT_SCALE_1 = 2.5e9
 SAMPLE_INTERVAL_S = 10
 INTERVAL_COUNT = 6
 MAX_GROWTH_RATIO = 1.1
@@ -163,7 +163,7 @@ def run_workload(arguments: argparse.Namespace, flags: list[str]) -> None:
         f'#!/bin/sh\nexec taskset -c {arguments.server_cores} "{binary_directory}/lazypage" "$@"\n'
     )
     wrapper_path.chmod(0o755)
-    cache_bytes = round(DATA_BYTES_AT_SCALE_1 * arguments.scale / 10 / NODE_COUNT)
+    cache_bytes = round(CACHE_BYTES_AT_SCALE_1 * arguments.scale)
     command = ["taskset", "-c", arguments.device_cores, binary_directory / "lazypage-sim", "run"]
     command += ["benchmarks/workloads/ageing.toml", "--mode=checked", "--cold-caches", *flags]
     command += [f"--scale={arguments.scale}", f"--duration-s={arguments.duration_s}"]

@@ -99,6 +99,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
 - [worker-homes](decisions/worker-homes.md): A job waits briefly for the worker that has its volume's statements, when memory is full.
 - [huge-pages](decisions/huge-pages.md): Huge pages for a node's heap, code and shared pages; other build settings that were tried.
+- [ageing](decisions/ageing.md): One hour with small caches: idle threads kept freed memory, and gets grow with the data. The target's cost.
 - [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
 - [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
 - [speculative-runs](decisions/speculative-runs.md): A run that skips missing pages lets the node fetch them in parallel.
