@@ -73,6 +73,22 @@ Each had about ten minutes, on 44d98158.
 | | A revoked user's write in a shared directory that `replica` names | The next user uploaded it, as P12's limits say |
 | The request budget | 96 shards with writes for 3 minutes on an S3 mock; the budget was spent after 50 s | The log stayed under 1.5 MB, and the backup's lag under 6.5 s at `--interval 5s`. Purges erased their bytes in 25 s, and in 2 s with a killed leader. A rebuild lost at most 27.5 s |
 
+## The release's check
+
+`WEED=PATH testing/promises/check-release 770100 DIRECTORY` ran once, on the release builds of b893e608, with new seeds. It had 24 cores and one disk, and took 11 minutes.
+Each cluster had 360 s of faults. **Three runs passed and one failed, so the command failed.** No commit was lost or repeated, and no read was wrong.
+
+| Seed | Cluster | Commits: model, simulator | Faults: servers, devices | Node stops: reboots, restarts | Result |
+| --- | --- | --- | --- | --- | --- |
+| 770100 | 3 nodes | 38,064; 50,298 | 21; 326 | 17; 14 | Passed |
+| 770101 | 5 nodes | 34,492; 50,307 | 29; 326 | 26; 16 | Passed |
+| 770102 | 6 nodes in zones | 20,759 | 40; 330 | 32; 26 | **Failed:** one write got an error of the wrong kind ([K482](../bugs/bug-k482-stale-token-error.md)) |
+| 770103 | 3 nodes in zones, on SeaweedFS | 10,255 | 53; 301 | 47; 39 | Passed |
+
+That is 103,570 commits compared with plain SQLite, and 100,605 more under the history check. The 143 server faults include all 41 kinds, but no cluster had
+all of them, and the one on SeaweedFS has no zone fault. The runs also checked 134,431 deliveries of the feed, 1,097 exports of forks, 216 forks by time, and 1,288 restored volumes.
+Faults are signals and edits of files on one machine, so no unsynced write was dropped.
+
 ## Rehearsals
 
 All ran on the code of 8f9a9350, on 24 cores that other builds and tests shared, at load averages of 40 to 400. No run lost a commit or gave a
