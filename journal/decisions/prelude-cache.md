@@ -30,7 +30,7 @@ The first row's work for each second:
 | Reads for syncs and fetches | 3,867 | 0.27 | 1,036 |
 
 The serial path would allow about 1,080 commits/s. Its SQL takes 0.63 ms. No turn missed a page or repeated a row check at a rate above 0.05 per second.
-No reservation was counted, and the batch writers held the turn in a pool worker for 1 ms per second. So none of those suspects matters.
+Reservations were as rare, and the batch writers held the turn in a pool worker for 1 ms per second. So none of those suspects matters.
 
 The limit is the leader's CPU time. All servers took 5.3 cores, and the leader about 4.2 of them, or 7 ms for each commit. It sent 22,000 pages per second.
 A profile at half of that load was flat: copying had 5% of the node's samples and 12% of the workers', and no other function had more than 5%.
