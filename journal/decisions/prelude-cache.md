@@ -73,6 +73,27 @@ With both, a commit took 5.9 SQL runs, which is no more than without overload.
 The last two variants each change one constant of the device. Their gains are within the noise, so they were not kept.
 At 2,000 writes/s the simulator lagged by up to 3 s with 900 writers.
 
+## Overload on the final code
+
+`overload.py volume --duration-s 20`, release builds, one run each. Four to six runs shared a machine, and each had three cores for its simulator.
+The two builds did not alternate, and ran 40 minutes apart.
+
+| Build | Writers | Offered writes/s | Commits/s: at the devices; at the node | Refused writes/s | SQL runs per commit | Longest wait, s | Simulator's lag, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8f9a9350` | 900 | 500 | 494; 494 | 93 | 2.7 | 2.2 | 2 |
+| `8f9a9350` | 900 | 600 | 476; 479 | 122 | 3.0 | 8.3 | 2 |
+| `8f9a9350` | 900 | 1,500 | 314; 386 | 213 | 3.9 | 24 | 37 |
+| `b893e608` | 900 | 600 | 588; 591 | 114 | 2.5 | 3.5 | 9 |
+| `b893e608` | 900 | 1,600 | 328; 388 | 263 | 3.1 | 27 | 248 |
+| `b893e608` | 3,000 | 600 | 540; 545 | 99 | 2.3 | 5.6 | 6 |
+| `b893e608` | 3,000 | 1,600 | 391; 415 | 135 | 2.6 | 31 | 12 |
+
+**The target of 90% is missed:** 900 writers keep 56%, and 3,000 keep 72%. The earlier build kept 64% in this setup, and 81% in that of
+[volume-admission.md](volume-admission.md#results). The capacity rose, and the rate in overload hardly did. So preludes were not the main loss of this workload.
+
+With 900 writers, the node refused two writes for every three commits. The devices also saw 15% fewer commits than the node made, which was not traced.
+With 3,000, the node deferred 433 requests per second, and each costs a request's decoding and a reply.
+
 ## Tests
 
 The simulation's `backlog` workload now reads 40 missing rows behind 12 unsynced writes. It permits 156 SQL runs, and requires at least 336 runs and cache hits together.
