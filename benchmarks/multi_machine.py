@@ -20,6 +20,7 @@ from typing import Any
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 BUSY_STATES = ("user", "nice", "system", "irq", "softirq")
+KERNEL_THREAD_FLAG = 0x200000
 
 
 def read_machine_ticks() -> Counter[str]:
@@ -35,7 +36,7 @@ def read_process_ticks() -> Counter[tuple[str, str]]:
             prefix, _, fields = (directory / "stat").read_text().rpartition(") ")
             # A kernel thread has no executable, and a name such as kworker/3:1.
             name = prefix.partition("(")[2].partition("/")[0]
-            if (directory / "cmdline").read_bytes():
+            if not int(fields.split()[6]) & KERNEL_THREAD_FLAG:
                 name = (directory / "exe").readlink().name.removesuffix(" (deleted)")
         except OSError:
             continue
