@@ -35,7 +35,7 @@ Every untimed phase now repeats after a transient error.
 Per commit, a healthy server ran 3.7 scripts, looked up 25 pages in 33 layers, made 5 reads of local objects and sent 8.6 pages. Its 2 GiB memory cache was full.
 SQL workers had 43% of its busy time, the async runtime 28%, QUIC 8%, flushes 5% and Raft 3%.
 
-The balancer did not protect the largest database. Its leader kept its seven other shards for 52 s, because both neighbours on the ring were busy.
+The balancer did not protect the largest database. Its leader kept its seven other shards for 52 s, probably because both neighbours on the ring were busy.
 Then the balancer moved the largest database's shard itself, to a node that was saturated afterwards. It counts commands, and a collapsed volume has few.
 A server that had given up six of its eight shards still used 2.6 cores, mostly to forward 1,100 requests a second.
 
@@ -46,3 +46,70 @@ after second 25 are invalid: the host took 2.5 cores from one of the three gener
 other two 1.6 to 1.8, because all shards of a dead node had one standby ([zone-failure](../decisions/zone-failure.md)).
 
 So a run is only as good as its worst VM. The later runs start with spare VMs, and drop those that do least in 12 s of compression on all cores.
+
+## The runs of commit `b893e608`
+
+[performance.md](../../docs/reference/performance.md#the-national-fleet) has the tables. The target, and all three failures at its peak, are missed.
+
+**The machines.** Of 21 Zen 4 VMs with 8 cores, the two that compressed most in each zone became the servers. That did not help much: one of them lost 0.3 cores in
+that test, and 2 to 3 cores in the runs. So these figures are those of about 43 cores, unevenly spread. The MTU between machines was 60,000 bytes, and
+the devices' datagrams had their real size. The generators were in the three zones too. Their p99 lag was 15 to 19 ms. Only the nodes' directories lost unsynced writes
+in a power loss, not the stores'. The runs at scale 1 used the simulator of `21c4ac3d`, since a simulator refuses the databases of another version.
+
+The order was the fault run, with twelve generators, and then the runs without faults. The servers were not restarted after the fault run.
+`backup run` ran beside the second of those. Its disk was full when the load began, so it kept repeating its steps, which added load.
+
+### What limits it
+| Observation | Figures, from the first run without faults |
+| --- | --- |
+| The cost rises with the data per server | 3.4 to 4.2 ms per commit with 670 small databases on each 4-core server; 6.3 ms with 3,300 and the largest on 8 cores |
+| The memory cache of 2 GiB is too small, on machines with 32 GiB | It is always full. Per commit: 8 reads of local objects, 11 pages that a worker had to request, 75 layers probed |
+| A server is saturated before its cores are | Two servers that lost only 0.1 to 0.4 cores to the host had a queueing delay of 230 and 300 ms at second 190, and refused wakes, with 1.8 to 2.2 cores idle. The cause is unknown |
+| The largest database needs [half of a server](../decisions/prelude-cache.md) | It never had that. It fell behind within 20 s, and did not recover |
+| Moved leaders cost forwards | 2,100 of 7,000 requests a second were forwarded |
+
+Between the two commits, the SQL workers' share of the busy time fell from 43% to 31%, and the async runtime's rose from 28% to 37%. The CPU time per commit went from
+7.0 to 6.3 ms, but the processors differed, so that is no measured gain.
+
+### Outside the server
+`perf record -a -g` for 10 s on the four servers that lost least to the host, and the samples of `multi_machine.py`:
+
+| Part | ms per commit | What it does |
+| --- | --- | --- |
+| The server, with its workers and its store | 6.27 | A fifth of it is in the kernel |
+| The VMs' network tunnel | 0.55 | Three quarters in system calls: its TCP connections and the tun device |
+| Kernel worker threads | 0.32 | About 60% in the virtual socket transport. The rest was not resolved |
+| Other programs, with the measurement | under 0.1 | |
+| Not attributed to a process | about 0.25 | The machine's total is sampled at timer ticks, and includes interrupts |
+
+So the 0.8 ms that 0.2.0 spent outside the node belongs mostly to these VMs, not to the product. A machine with a real network card was not measured.
+
+### Scaling
+The step after each row of the table failed like this:
+
+| Servers | Commits/s | What failed |
+| --- | --- | --- |
+| 3 | 1,605 | The warm devices' p99 was 2.14 s |
+| 6 | 2,918 | Only the cold devices' p99 to completion, 5.31 s. Without it, six servers reach 101% |
+| 12 | 5,140 | The warm devices' p99 was 2.03 s, and 99.88% of their wakes completed |
+
+The twelve servers used 1.3 to 3.2 cores each at that step, and the hosts took up to 2.3 from single ones. The CPU time per commit did not grow with the load.
+Leaders move only from a node that is already saturated, and only to its two neighbours. So the next bottleneck is the imbalance between servers, not a shared component.
+The servers have four cores because twelve with eight need about 30 generators.
+
+### The zone's return
+At scale 0.25, the p99 of each second was at most 3.4 s from 4 s after the restart, and at most 2.1 s from 10 s after it. So that return had no second peak.
+After the partition, it was 4.3 to 5.3 s in four seconds, 10 to 14 s after the network had returned. The leaderships return at that time.
+The largest database's leader was in the zone at the power loss. Its longest gap in the partition was 0.21 s, so by then it was probably elsewhere.
+
+### The backup
+The lag at the peak is **not measured**, because of the full disk. Before that, a backup to a directory copied 15 GB in 90 s. Its lag was at most about 21 s while the devices
+were warmed. It reached at least 32 s during the backlog, which is 800,000 scripts in 44 s. Then the setup collected the garbage of all 20,000 databases, the backup copied another 7 GB,
+and its lag had passed 85 s when the disk filled.
+
+## Not done
+- **A larger cache.** `memory_cache_bytes` of 8 GiB and `inline_sql_memory_bytes` of 3 GiB fit these machines, and are the first thing to try. Defaults could follow the machine's memory.
+- **Balancing by CPU time.** A heartbeat could carry each shard's CPU time and its deferred writes. The balancer would then see that a collapsed volume needs more, leave it in place,
+  and move the other shards, also through a busy neighbour to that one's neighbour.
+- **The idle cores.** Trace where requests wait on a saturated server. The wait for a home worker and the VMs' slow wake-ups are the suspects.
+- **Dedicated hosts,** to separate the product's miss from the hosts'. At 6.3 ms, 5,000 commits/s need 32 of the 48 cores, so the failure of a zone would be missed there too.
