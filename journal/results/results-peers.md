@@ -1,10 +1,36 @@
 # Results: lazypage and its peers
 
+## Release 0.4.0
+
+Four invocations of `benchmarks/peers/compare.py` with `--systems` and `--cases`, on 24 cores of a shared VM. lazypage had the code of `b893e608`, without
+link-time optimization. [Performance](../../docs/reference/performance.md#peers) has the table. Every wake is a row of
+[peers-wake.csv](../../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../../benchmarks/results/peers-hot.csv).
+
+| Invocation | Load average |
+| --- | --- |
+| The peers' wakes | 67 to 367, much of it from compilers at idle priority |
+| lazypage's wakes | About 14 to 69 |
+| 300 writers of Turso and Litestream | 59 at the start |
+| 300 writers of lazypage and Graft | 28 to 52 |
+
+The peers had the busier machine, but their medians are within 13% of those below, in both directions. The best peer takes 14, 13 and 27 times as long as `checked`,
+and at least 8.8 times as long as the other modes. All 36,190 acknowledged writes of lazypage were stored. Turso stored 2 of 559 acknowledged decrements, and Litestream 25 of 421.
+
+**A regression since 0.2.0.** A cold `checked` wake and every `script` wake take about 0.3 s longer, which is one round trip. Release 0.3.0 already has it, and had not been
+measured here. The cause was not looked for. These are the medians of five wakes, with 0.3.0 run directly after 0.4.0:
+
+| Wake | 0.2.0, from below | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| `checked`, cold | 0.90 | 1.19 | 1.13 |
+| `checked`, 100 behind | 0.81 | 0.81 | 0.76 |
+| `script`, cold | 0.85 | 1.20 | 1.12 |
+| `script`, 100 behind | 0.83 | 1.14 | 1.10 |
+| `strict`, cold | 1.25 | 1.17 | 1.13 |
+
 ## Release 0.2.0
 
 One invocation of `benchmarks/peers/run` at commit `ca6dc4a`, on the bad link. It shared a 32-core VM with other work, at a load average of 19 to 38,
 and had no reserved cores. That may slow the peers' hot cases, although their rates are close to those below. A new lazypage device has `hints`.
-Every wake is a row of [peers-wake.csv](../../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../../benchmarks/results/peers-hot.csv).
 
 Median and worst of five wakes on the 105 MB database, in seconds, then the median KB that the servers sent. The limit is now two round trips, 0.6 s.
 

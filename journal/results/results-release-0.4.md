@@ -42,6 +42,11 @@ CI runs one process for each test, so it cannot show the last fault. These ran u
 suites `client`, `store`, `transport`, `vfs`, `runner`, `partial_writes`, `sequencer` and `disk_cache`. They were chosen by a search for
 process-global state. The other suites were not run in that way.
 
+## Figures
+
+The [peers](results-peers.md#release-040) and the photos were measured again. `queued.toml`, `sleeper.toml`, and the import and export of a large file were not, so
+their figures are only in [results-before-0.4.md](results-before-0.4.md).
+
 ## Left as it is
 
 - A mistyped volume name binds a new replica directory to that name. The command line reference now says so.
