@@ -13,7 +13,7 @@ link-time optimization. [Performance](../../docs/reference/performance.md#peers)
 | 300 writers of Turso and Litestream | 59 at the start |
 | 300 writers of lazypage and Graft | 28 to 52 |
 
-The peers had the busier machine, but their medians are within 13% of those below, in both directions. The best peer takes 14, 13 and 27 times as long as `checked`,
+The peers had the busier machine, but their median wakes are within 13% of those below, in both directions. The best peer takes 14, 13 and 27 times as long as `checked`,
 and at least 8.8 times as long as the other modes. All 36,190 acknowledged writes of lazypage were stored. Turso stored 2 of 559 acknowledged decrements, and Litestream 25 of 421.
 
 **A regression since 0.2.0.** A cold `checked` wake and every `script` wake take about 0.3 s longer, which is one round trip. Release 0.3.0 already has it, and had not been
