@@ -47,10 +47,10 @@ its store was repairing, and its caches were empty. The peak did not appear in t
 A standby takes the same load without a peak, and it differs in having followed the log. So a busy shard now waits a random 4 to 14 s after the
 node's first reply. An idle shard still returns at once, and a stopping node still hands over to any voter.
 
-That delay was landed without a measurement, and its premise was wrong.
+That delay was landed without a measurement, and it often did not apply.
 
 ## The real causes
-Cold caches were the wrong guess. At scale 0.02, six 1-core nodes showed no peak. So a second workload gave the largest volume 220 commits/s,
+Cold caches were not the main cause. At scale 0.02, six 1-core nodes showed no peak. So a second workload gave the largest volume 220 commits/s,
 near the capacity of its 2-core node, with 30 ms of storage latency. A new leader of that volume made 100 to 350 gets in its first two seconds,
 and hardly any later. Each *transfer*, however, failed 40 to 60 requests and left a backlog. The nodes' logs showed far more transfers than needed.
 
@@ -77,6 +77,23 @@ The last row is the busiest volume at its capacity, which these changes do not a
 Six 4-core servers at scale 0.3 confirmed the first three causes before the changes, and showed the fifth. Two survivors used 2.5 to 3.0 cores, and the others 1.6 to 1.8.
 That run's latencies are invalid, since a load generator lost most of its CPU time to its host. The fifth change has only a test on simulated time.
 
+With all five changes, the same servers ran scale 0.25 once ([results](../results/national-0.4.md)). The survivors got four shards each, no replica moved, and the planner moved one shard at the dead timeout in two outages.
+
+| p99 of the first acknowledgement in 3 s, in s | Customers | The largest database |
+| --- | --- | --- |
+| Last 12 s of the power loss | 2.1 to 2.7 | 5.5 to 8.5 |
+| The 15 s in which the leaderships returned | 1.7 to 1.8 | 6.0, falling to 2.0 |
+| The first 6 s after the partition healed | 5.6 and 3.1 | 7.5 and 4.3 |
+| The next 15 s | 1.7 | 2.9, 6.6, **7.9**, 4.9, 3.7 |
+
+So the peak is gone after a power loss, and **not after a partition**. Two things remain there:
+
+- Seven of the 16 shards returned within 3 s of the healing. They probably counted as idle for one check of 0.5 s, and a longer window would prevent that.
+- The largest database's new leader made about 1,100 gets a second for 5 s, and deferred up to 109 requests a second. So at this size, cold caches do matter.
+  The leader should report its hot pages when a voter returns, and more than 1,024 for a busy volume.
+
+At scale 1, the servers were overloaded before any fault. The balancer had then moved many leaders, so their standbys no longer alternated.
+
 The changes have two costs. While its preferred leader is a learner, a busy shard stays on its current leader even if the standby is available again. And if
 only a part of a zone returns, its repair starts 30 s later.
 
@@ -84,4 +101,3 @@ only a part of a zone returns, its repair starts 30 s later.
 - A hedged first flight is refused if the dead leader had already committed its lease. The call then goes to a third node, and loses 0.9 s. It could repeat the request on the same connection.
 - The browser client ignores `Route`, so it learns no successor.
 - The standbys alternate exactly only for the shards of a new cluster. After nodes are added, a node's shards have other ids.
-- A returning node learns the hot pages only with the leader's next report, up to 30 s later.
