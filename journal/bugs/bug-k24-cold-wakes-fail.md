@@ -28,3 +28,6 @@ Two further runs with those options, in `checked` mode, on one busy machine whos
 | `national.toml` at scale 0.03, for 120 s | 100% | 1.54; 3.28 |
 
 Neither shows a fault to fix. The morning at scale 1, and `national.toml` at 0.1, have not run with empty caches.
+
+**On separate machines,** `national.toml` ran after a restart with empty caches, the kernel's too, and without an added storage delay ([results](../results/national-0.4.md)).
+At scale 0.25 on 24 cores, 99.95% of the first 45 s of wakes completed, with a p99 of 1.69 s. At scale 1 on 48 cores, 82% completed. Those servers are overloaded with warm caches too.

@@ -63,6 +63,17 @@ mimalloc keeps a page of 4 MiB for each thread and each of 11 size classes from 
 
 At scale 0.02, both builds ran side by side. After 150 s their nodes had 1,643 and 977 MB.
 
+**That fix is partial, and the short run hid it.** Commit `b893e608` has it, and also [huge pages](huge-pages.md). It repeated the first 15 minutes of the hour:
+
+| PSS of the three nodes at minute | 5 | 10 | 15 |
+| --- | --- | --- | --- |
+| `8f9a9350`, MB | 3,264 | 4,679 | 5,912 |
+| `b893e608`, MB | 2,958 | 4,096 | 5,029 |
+
+At minute 16 the nodes had 102, 148 and 185 threads. The wrong guess was that a limit on concurrent reads limits the threads. Tokio starts one whenever none is idle,
+and the probable cause is that a thread which has delivered its result is not yet idle. The limit belongs on the pool: `max_blocking_threads`, or a fixed pool for file reads.
+The share of huge pages in this growth was not measured.
+
 The SQL workers grow until `inline_sql_memory_bytes`, which is 3,200 MB for three nodes. A migration adds a catalog for each database, and the old one stays until that limit.
 
 ## CPU time
