@@ -25,6 +25,14 @@ CPU time in ms, with 100 MB of pages. These are medians of 21 openings in one ru
 
 The earlier checkpoints cost writes. The index of 100 MB of pages is now written again after 100 KB of records instead of 700 KB, which is about 100 syncs.
 
+The final build, `b893e608`, and the one before the changes, `aa08a340`, ran once each, one after the other. The machine's speed changed between them: plain SQLite's
+write took 0.09 ms beside the first, and 0.12 to 0.26 ms beside the second. So this comparison overstates the gains, and the writes' ratios to SQLite are worse in the faster run.
+
+| ms, before; after | Empty outbox | 2,000 queued writes | Six bulk writes | Queued write | Committed write |
+| --- | --- | --- | --- | --- | --- |
+| Replica API | 32.5; 7.4 | 45.2; 16.8 | 42.0; 10.7 | 0.39; 0.34 | 2.64; 1.45 |
+| Extension | 19.8; 10.4 | 50.1; 35.6 | 43.0; 14.6 | 1.63; 1.17 | 3.72; 2.51 |
+
 ### What remains
 The time is still linear in the pages and in the queued writes. No reader can skip either journal: a later record can replace any entry. Two designs would end that, and both change a format.
 
