@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazypage_core::{Result, error, script::Script};
+use lazypage_core::{ErrorKind, Result, error, script::Script};
 use lazypage_replica::{Device, SyncId, SyncOutcome, Ticket};
 
 use super::{Engine, Retry};
@@ -73,6 +73,8 @@ impl Engine {
             return Ok(());
         };
         let cause = shared.get_failure().map(|(_, error)| error.clone());
+        // The sync has succeeded, so an expired token has been refreshed, or the next call refreshes it.
+        let cause = cause.filter(|error| error.kind != ErrorKind::TokenExpired);
         let mut error = cause.unwrap_or_else(|| error!(Unavailable, "a write has no outcome"));
         error.message += &format!("; write {} stays queued", entry.get_id());
         Err(error)
