@@ -1,6 +1,6 @@
 # K482: a strict write fails with the error of an earlier, recovered request
 
-Status: open
+Status: fixed, on an inferred cause and without a test of its own
 
 **Found by** the release's promise check, seed 770102, once in 25,590 writes. No case reproduces it.
 
@@ -11,4 +11,8 @@ queued nor applied, and the replica's next sync succeeded with that token. An ap
 refused write, which was therefore undecided. `Engine::check_writes_are_decided` then reports the replica's last recorded failure, which was the
 `TokenExpired` from before the refresh. Release 0.3.0 has that function too.
 
-**A fix** would report `Unavailable` unless the recorded failure concerns that write's latest upload.
+**Fix.** That function runs after a successful sync, so it no longer reports `TokenExpired`. The write gets `Unavailable`.
+
+**Rejected.** Reporting only transient failures would hide an `Io` error that arrives together with the end of the sync.
+
+**Remains.** The write fails although it could sync again, and the failure of an earlier call can still be reported with another kind.
