@@ -94,6 +94,15 @@ The two builds did not alternate, and ran 40 minutes apart.
 With 900 writers, the node refused two writes for every three commits. The devices also saw 15% fewer commits than the node made, which was not traced.
 With 3,000, the node deferred 433 requests per second, and each costs a request's decoding and a reply.
 
+The other scenarios ran on `b893e608`, side by side, at a load average of 50 to 130.
+
+| Scenario | Result |
+| --- | --- |
+| `collapse.py`, three runs | 0.99, 0.99 and 0.98. The trials with conflicts ended with 138 to 724 unresolved writes, and were still catching up |
+| `wakes`, with a burst of 12 s | 177 completed per second at 242 offered, and 174 at 530. The p99 was normal after 4 s. No load below the capacity ran, so the highest rate may be above 177 |
+| `neighbors` | Over 1% of the neighbours' writes were unfinished after the drain of 1 s, so their p99 was infinite. The simulator had four cores and lagged by 1.3 s, which makes that run invalid |
+| `queued.toml` at scale 0.05 for 25 s, alternating | p99 to the first acknowledgement: 854 and 776 ms, against 1,039, 825 and 780 ms for `8f9a9350` |
+
 ## Tests
 
 The simulation's `backlog` workload now reads 40 missing rows behind 12 unsynced writes. It permits 156 SQL runs, and requires at least 336 runs and cache hits together.
