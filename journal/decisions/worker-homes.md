@@ -28,6 +28,9 @@ worker has the memory that it has on eight cores. The variants ran side by side 
 That is 4 and 8% of the servers' time, and 11 and 17% of the workers'. Both variants load each volume at least once in so short a run.
 
 ## What remains
+- **The target still misses.** With this change, one run at scale 1 on other machines took 6.27 ms per commit. Workers had 31% of the busy time instead of 43%.
+  But nodes refused wakes while about two of their eight cores were idle. The cause is not known, and this wait may be part of it, since it blocks a thread of the runtime.
+  An asynchronous wait would not. No run at that scale has compared the two policies.
 - The jobs of a busy volume also wait while its home runs another volume's job, although other workers have its catalog. That blocks several threads for up to 2 ms.
 - At scale 1, a worker asks the node for 9 pages per commit, against 1.3 at scale 0.1. The page tables have 3/16 of `memory_cache_bytes`, or about 85,000 pages,
   and get about 16,000 pages a second (estimated). So a volume's schema pages leave them between two of its wakes. A larger share for the tables, at the cost of the blocks, was not tried.
