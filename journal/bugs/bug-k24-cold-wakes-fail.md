@@ -31,3 +31,4 @@ Neither shows a fault to fix. The morning at scale 1, and `national.toml` at 0.1
 
 **On separate machines,** `national.toml` ran after a restart with empty caches, the kernel's too, and without an added storage delay ([results](../results/national-0.4.md)).
 At scale 0.25 on 24 cores, 99.95% of the first 45 s of wakes completed, with a p99 of 1.69 s. At scale 1 on 48 cores, 82% completed. Those servers are overloaded with warm caches too.
+On one machine with a delay of 30 ms, the first 90 s at scale 0.1 completed every wake, with a p99 of 1.67 s. `morning.toml` at scale 1 has not run so.
