@@ -53,7 +53,7 @@ So a run is only as good as its worst VM. The later runs start with spare VMs, a
 
 **The machines.** Of 21 Zen 4 VMs with 8 cores, the two that compressed most in each zone became the servers. That did not help much: one of them lost 0.3 cores in
 that test, and 2 to 3 cores in the runs. So these figures are those of about 43 cores, unevenly spread. The MTU between machines was 60,000 bytes, and
-the devices' datagrams had their real size. The generators were in the three zones too. Their p99 lag was 15 to 19 ms. Only the nodes' directories lost unsynced writes
+the devices' datagrams had their real size. The generators were in the three zones too. Their p99 lag was 15 to 29 ms. Only the nodes' directories lost unsynced writes
 in a power loss, not the stores'. The runs at scale 1 used the simulator of `21c4ac3d`, since a simulator refuses the databases of another version.
 
 The order was the fault run, with twelve generators, and then the runs without faults. The servers were not restarted after the fault run.
