@@ -75,7 +75,7 @@ Each had about ten minutes, on 44d98158.
 
 ## The release's check
 
-`WEED=PATH testing/promises/check-release 770100 DIRECTORY` ran once, on the release builds of b893e608, with new seeds. It had 24 cores and one disk, and took 11 minutes.
+`WEED=PATH testing/promises/check-release 770100 DIRECTORY` ran first on the release builds of b893e608, with new seeds. It had 24 cores and one disk, and took 11 minutes.
 Each cluster had 360 s of faults. **Three runs passed and one failed, so the command failed.** No commit was lost or repeated, and no read was wrong.
 
 | Seed | Cluster | Commits: model, simulator | Faults: servers, devices | Node stops: reboots, restarts | Result |
@@ -88,6 +88,16 @@ Each cluster had 360 s of faults. **Three runs passed and one failed, so the com
 That is 103,570 commits compared with plain SQLite, and 100,605 more under the history check. The 143 server faults include all 41 kinds, but no cluster had
 all of them, and the one on SeaweedFS has no zone fault. The runs also checked 134,431 deliveries of the feed, 1,097 exports of forks, 216 forks by time, and 1,288 restored volumes.
 Faults are signals and edits of files on one machine, so no unsynced write was dropped.
+
+After the fix of K482, the last change of the product, the command ran again with the same seeds, beside other load. **All four runs passed.**
+Seeds fix the faults but not the threads' timing, so this does not show that the race of K482 occurred again.
+
+| Seed | Commits: model, simulator | Faults: servers, devices |
+| --- | --- | --- |
+| 770100 | 25,982; 50,296 | 21; 312 |
+| 770101 | 25,532; 50,307 | 36; 336 |
+| 770102 | 15,150 | 43; 375 |
+| 770103 | 6,534 | 46; 296 |
 
 ## Rehearsals
 
