@@ -10,7 +10,7 @@ use lazypage_backup::RestoreSource;
 use lazypage_consensus::{GroupId, Host, Network};
 use lazypage_layers::LayerStore;
 use lazypage_placement::{Directory, NodeAddress, Placement};
-use lazypage_shard::{Shard, ShardConfig};
+use lazypage_shard::{ClusterVersionGate, Shard, ShardConfig};
 use lazypage_transport::{peer::PeerError, token::TokenVerifier};
 use object_store::ObjectStore;
 
@@ -67,11 +67,15 @@ impl Node {
             .name;
         let restore_source = Arc::new(RestoreSource::new(parts.object_store.clone()));
         layer_store.set_fallback(restore_source.clone());
+        let gate_directory = directory.clone();
+        let cluster_version_gate = ClusterVersionGate(Arc::new(move |version| {
+            gate_directory.has_cluster_version(version)
+        }));
         let local = Arc::new(LocalShards {
             host: host.clone(),
             object_store: parts.object_store,
             layer_store: layer_store.clone(),
-            config: parts.shard_config,
+            config: ShardConfig { cluster_version_gate, ..parts.shard_config },
             shards: Default::default(),
             read_busy_time: parts.read_busy_time,
         });

@@ -12,7 +12,7 @@
 use crate::{ClusterStatus, Error, Topology};
 
 /// The highest cluster version that this release supports.
-pub const MAX_CLUSTER_VERSION: u32 = 4;
+pub const MAX_CLUSTER_VERSION: u32 = 5;
 /// The version of a cluster whose topology was written before there were cluster versions.
 pub(crate) const FIRST_CLUSTER_VERSION: u32 = 4;
 

@@ -121,6 +121,11 @@ impl Directory {
         self.topology.borrow().clone()
     }
 
+    /// Returns whether this node may write the fields that the cluster version `version` has added.
+    pub fn has_cluster_version(&self, version: u32) -> bool {
+        self.topology.borrow().cluster_version >= version
+    }
+
     /// Watches the topology.
     pub fn watch_topology(&self) -> watch::Receiver<Arc<Topology>> {
         self.topology.subscribe()

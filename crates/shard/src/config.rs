@@ -32,6 +32,22 @@ impl fmt::Debug for WallClock {
     }
 }
 
+/// Returns whether the cluster version has reached its argument. The default always does.
+#[derive(Clone)]
+pub struct ClusterVersionGate(pub Arc<dyn Fn(u32) -> bool + Send + Sync>);
+
+impl Default for ClusterVersionGate {
+    fn default() -> Self {
+        Self(Arc::new(|_| true))
+    }
+}
+
+impl fmt::Debug for ClusterVersionGate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ClusterVersionGate")
+    }
+}
+
 /// Settings of a shard replica. The leader's durations travel in its commands, so replicas with
 /// different settings still compute the same state.
 #[derive(Clone, Debug)]
@@ -86,6 +102,8 @@ pub struct ShardConfig {
     pub background_runtime: Option<Handle>,
     /// The source of displayed times. Durations are measured with `tokio::time`.
     pub wall_clock: WallClock,
+    /// Decides which fields the leader may put in a command.
+    pub cluster_version_gate: ClusterVersionGate,
 }
 
 impl Default for ShardConfig {
@@ -114,6 +132,7 @@ impl Default for ShardConfig {
             catch_up_timeout: Duration::from_secs(2),
             background_runtime: None,
             wall_clock: WallClock::default(),
+            cluster_version_gate: ClusterVersionGate::default(),
         }
     }
 }

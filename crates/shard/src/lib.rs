@@ -59,7 +59,7 @@ pub use background::{MissingObjects, RequestBudget};
 pub use backup::{CaptureSummary, CopyLimiter};
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
-pub use config::{ShardConfig, WallClock};
+pub use config::{ClusterVersionGate, ShardConfig, WallClock};
 pub use feed::{FeedBacklog, UnreadCommits};
 pub use forks::ForkRequest;
 pub use lazypage_layers::RawPage;

@@ -111,6 +111,11 @@ impl Shard {
         self.group.get_status()
     }
 
+    /// Returns whether a command may have the fields that the cluster version `version` has added.
+    pub fn has_cluster_version(&self, version: u32) -> bool {
+        (self.config.cluster_version_gate.0)(version)
+    }
+
     /// On the leader, waits until everything committed before the call is applied.
     pub async fn read_barrier(&self) -> Result<()> {
         self.group.read_barrier().await.map_err(|cause| convert_propose_error(self.id, cause))?;
