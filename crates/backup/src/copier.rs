@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lazypage_core::{
-    Digest, ErrorKind, Result, error,
+    Digest, ErrorKind, Result, bail, error,
     wire::{BackupOperation, ClusterIdentity},
 };
 use lazypage_layers::StoredObject;
@@ -50,6 +50,9 @@ pub(crate) struct Copier {
     pub progress: Arc<BackupProgress>,
     /// The objects that the backup is known to have.
     pub stored_objects: Mutex<BTreeSet<StoredObject>>,
+    /// For a cluster that continues the backup from which it is restored, the digest of the held state
+    /// of each shard. Otherwise empty.
+    held_states: Vec<Digest>,
     limiter: CopyLimiter,
     capture_permits: Semaphore,
 }
@@ -59,8 +62,10 @@ impl Copier {
         cluster: Arc<dyn ClusterSource>,
         repository: Repository,
         progress: Arc<BackupProgress>,
+        held_states: Vec<Digest>,
     ) -> Result<Self> {
         Ok(Self {
+            held_states,
             stored_objects: Mutex::new(repository.list_objects(None).await?),
             limiter: CopyLimiter::new(TOTAL_UNIT_COUNT),
             capture_permits: Semaphore::new(CAPTURES_IN_FLIGHT),
@@ -115,7 +120,16 @@ impl Copier {
             .ok_or_else(|| error!(Internal, "the capture of shard {shard_id} has no version"))?;
         let (version, mut capture_state) = (Digest(*version), None);
         if Some(version) != known_version {
-            capture_state = Some((reply.slice_ref(state), CaptureSummary::decode(state).await?));
+            let summary = CaptureSummary::decode(state).await?;
+            let held_state = self.held_states.get(shard_id as usize);
+            if held_state.is_some_and(|digest| summary.restored_state != Some(*digest)) {
+                bail!(
+                    InvalidArgument,
+                    "shard {shard_id} has not restored the point that this cluster holds in the \
+                     target; repeat `lazypage backup restore`"
+                );
+            }
+            capture_state = Some((reply.slice_ref(state), summary));
         }
         Ok(Capture { time_ms, version, state: capture_state })
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::{
     Hold, Repository, RestorePoint,
     repository::{get_object_path, parse_blob_sequence},
+    retention::convert_to_millis,
 };
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
@@ -44,12 +45,13 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    /// Runs the expiry once, and removes the deleted objects from `stored_objects`.
+    /// Runs the expiry once, and removes the deleted objects from `stored_objects`. It keeps at least
+    /// `own_retention`, and otherwise the target's retention.
     pub async fn delete_expired(
         &mut self,
         repository: &Repository,
         stored_objects: &Mutex<BTreeSet<StoredObject>>,
-        retention: Duration,
+        own_retention: Option<Duration>,
         now_ms: u64,
     ) -> Result<()> {
         let listing = repository.list_points().await?;
@@ -64,7 +66,7 @@ impl Expiry {
             // Another expiry has deleted the listing's newest point.
             return Ok(());
         }
-        let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
+        let retention_ms = convert_to_millis(repository.resolve_retention(own_retention).await?);
         let expired = select_expired(&self.points, now_ms, retention_ms);
         self.points.retain(|point| !expired.contains(&point.sequence));
         repository.delete_other_points(&listing, &self.points).await?;
@@ -73,6 +75,8 @@ impl Expiry {
         let root_points = later.iter().filter(|point| point.is_discontinuous).chain([oldest]);
         let roots = (Vec::from_iter(root_points.clone().map(|point| point.sequence)), holds);
         if !expired.is_empty() || roots != self.swept_roots {
+            // Otherwise a deleted point could return after a power loss, without its objects.
+            repository.sync_points().await?;
             self.delete_blobs(repository, &roots.1).await?;
         }
         if roots != self.swept_roots {

@@ -55,6 +55,8 @@ impl Repository {
                         "this cluster has begun to restore a later point; create a new cluster"
                     );
                 }
+                // The process that created the hold may have been killed before its fsync.
+                self.sync_prefixes(vec!["holds".to_owned()]).await?;
                 return Ok(point);
             }
             let point = (self.find_point(time_ms).await?).ok_or_else(|| {

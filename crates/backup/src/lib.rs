@@ -6,12 +6,14 @@
 //! | `states/` | Captured shard states, whole or as deltas, and lists of revoked devices |
 //! | `points/` | Numbered restore points, each with one state for each shard |
 //! | `holds/` | For each restored cluster, the point that it still reads from |
+//! | `retention/` | How long earlier points are kept |
 //!
 //! Invariants:
 //! - A point is created after everything that it refers to, and deleted before. So a writer may be
 //!   killed at any moment.
 //! - A point's sequence is above every one that its writer has listed before its captures, and no other
 //!   point has it (`point_log`). So concurrent writers add points in the order of the cluster's history.
+//! - A listing has every file, or fails (`directory`).
 //! - An object is deleted only if the remaining points prove that none of them, and no later one,
 //!   refers to it (`expiry`).
 //!
@@ -19,6 +21,7 @@
 #![warn(missing_docs)]
 
 mod copier;
+mod directory;
 mod expiry;
 mod holds;
 mod location;
@@ -26,6 +29,7 @@ mod point;
 mod point_log;
 mod repository;
 mod restore_source;
+mod retention;
 mod runner;
 mod state_codec;
 

@@ -68,7 +68,10 @@ impl BackupLocation {
         let Self::Directory(path) = self else { return Ok(()) };
         let mut builder = std::fs::DirBuilder::new();
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        let absent_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        let mut changed_parents = path.ancestors().skip(1).take(absent_count);
         (builder.recursive(true).create(path))
+            .and_then(|()| changed_parents.try_for_each(|it| std::fs::File::open(it)?.sync_all()))
             .map_err(|cause| error!(Io, "cannot create {}: {cause}", path.display()))
     }
 

@@ -25,7 +25,8 @@ pub struct RestorePoint {
     /// The blob with the names of the revoked devices.
     pub(crate) revocations: String,
     /// It refers to an object that the previous point proves to be garbage, or has a lower watermark.
-    /// That happens after the cluster has returned to an earlier state.
+    /// That happens after the cluster has returned to an earlier state, or if a shard's state may be older
+    /// than that of a claim which this point has skipped.
     pub(crate) is_discontinuous: bool,
     /// Random. It tells the claims of one sequence apart.
     pub(crate) id: u64,

@@ -7,6 +7,10 @@
 //! So one sequence has at most one point. An expiry deletes the older claims first, which voids a late
 //! marker. It does nothing while the highest claim lacks its marker, since that writer may continue an
 //! older point.
+//!
+//! A marker can arrive after another writer has listed. That writer then continues the point before. If it
+//! keeps an older state of a slow shard, its claim is discontinuous. So a writer lists again after its marker,
+//! and gives up if a higher claim is discontinuous.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +21,7 @@ use crate::{Repository, RestorePoint, repository::READS_IN_FLIGHT};
 
 const MARKER_SUFFIX: &str = ".complete";
 /// Listings of S3 omit empty objects.
-const MARKER_CONTENT: &[u8] = &[1];
+pub(crate) const MARKER_CONTENT: &[u8] = &[1];
 
 impl RestorePoint {
     pub(crate) fn get_path(&self) -> String {
@@ -115,8 +119,12 @@ impl Repository {
             return Ok(false);
         }
         self.create_unique(&format!("{path}{MARKER_SUFFIX}"), MARKER_CONTENT.into()).await?;
-        // An expiry may have voided the claim. It then follows a point with later captures.
-        Ok(true)
+        let listing = self.list_points().await?;
+        let later_claims = (listing.paths.iter()).filter(|(path, sequence)| {
+            **sequence > point.sequence && !path.ends_with(MARKER_SUFFIX)
+        });
+        let later_claims = self.read_points(later_claims.map(|it| it.0.clone()).collect()).await?;
+        Ok(listing.contains_point(point) && !later_claims.iter().any(|it| it.is_discontinuous))
     }
 
     /// Deletes every claim and marker of `listing` but those of the points `retained`.
@@ -126,13 +134,23 @@ impl Repository {
         retained: &[RestorePoint],
     ) -> Result<()> {
         let retained = BTreeSet::from_iter(retained.iter().map(RestorePoint::get_path));
+        let is_other =
+            |path: &&String| !retained.contains(path.strip_suffix(MARKER_SUFFIX).unwrap_or(path));
+        let other_paths = Vec::from_iter(listing.paths.keys().filter(is_other).cloned());
+        if !other_paths.is_empty() {
+            // The writer of the newest marker may have been killed before its fsync.
+            self.sync_points().await?;
+        }
         // Oldest first, so an interruption leaves no point whose discontinuous predecessor is gone.
-        for path in listing.paths.keys() {
-            if !retained.contains(path.strip_suffix(MARKER_SUFFIX).unwrap_or(path)) {
-                self.delete_paths(vec![path.clone()]).await?;
-            }
+        for path in other_paths {
+            self.delete_paths(vec![path]).await?;
         }
         Ok(())
+    }
+
+    /// Makes the visible points durable, and the deletions of the others.
+    pub(crate) async fn sync_points(&self) -> Result<()> {
+        self.sync_prefixes(vec!["points".to_owned()]).await
     }
 }
 

@@ -3,7 +3,7 @@
 //! No put replaces intact content. Some servers store an empty object if the writer dies before the body
 //! of its put, so a repeated put of the same bytes could destroy them.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,26 +11,30 @@ use lazypage_core::{
     Digest, Error, ErrorKind, Result, UploadPriority, bail, error,
     format::{Input, encode_value},
 };
-use lazypage_layers::{StoredObject, create_object};
-use lazypage_shard::CaptureSummary;
+use lazypage_layers::{ObjectId, StoredObject, create_object};
+use lazypage_shard::{CaptureSummary, CopyLimiter};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, path::Path,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    BackupLocation, RestorePoint,
+    BackupLocation, RestorePoint, directory,
     point::{PointObjects, ShardEntry},
     state_codec::decompress_state,
 };
 
 const RECORD_VERSION: u8 = 1;
 pub(crate) const READS_IN_FLIGHT: usize = 16;
+/// The limit of the [`CopyLimiter`] of a verification.
+const VERIFICATION_UNIT_COUNT: u32 = 64;
 
 /// One backup. Clones share its client.
 #[derive(Clone)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
+    /// Present if `store` is this directory.
+    root_directory: Option<PathBuf>,
 }
 
 pub(crate) fn convert_storage_error(cause: object_store::Error) -> Error {
@@ -53,6 +57,12 @@ pub(crate) fn get_object_path(object: StoredObject) -> String {
     format!("objects/{}", object.to_backup_name())
 }
 
+/// Returns the prefix of the objects of one shard, or of all.
+pub(crate) fn get_objects_prefix(shard_id: Option<u32>) -> String {
+    let prefix = shard_id.map_or_else(|| "layers".into(), ObjectId::get_shard_prefix);
+    format!("objects/{prefix}")
+}
+
 /// Returns the sequence of the point for which the blob `name` was written.
 pub(crate) fn parse_blob_sequence(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_prefix("states/")?.split_once('-')?.0, 16).ok()
@@ -66,17 +76,36 @@ pub(crate) fn decode_value<T: DeserializeOwned>(name: &str, encoded: &[u8]) -> R
 impl Repository {
     /// Creates the client for `location`, without a request.
     pub fn open(location: &BackupLocation) -> Result<Self> {
-        location.open_store().map(Self::new)
+        let root_directory = match location {
+            BackupLocation::Directory(path) => Some(path.clone()),
+            BackupLocation::S3(_) => None,
+        };
+        Ok(Self { store: location.open_store()?, root_directory })
     }
 
     /// Uses the whole of `store`.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store }
+        Self { store, root_directory: None }
+    }
+
+    /// Returns the path and the length of every file below `prefix`, or fails.
+    async fn list_files(&self, prefix: String) -> Result<Vec<(String, u64)>> {
+        if let Some(root) = self.root_directory.clone() {
+            return run_blocking(move || directory::list_files(&root, &prefix)).await;
+        }
+        let listing = self.store.list(Some(&prefix.into()));
+        let files = listing.map_ok(|meta| (meta.location.into(), meta.size));
+        files.try_collect().await.map_err(convert_storage_error)
+    }
+
+    /// Makes the visible names and deletions directly below `prefixes` durable. In a bucket they are.
+    pub(crate) async fn sync_prefixes(&self, prefixes: Vec<String>) -> Result<()> {
+        let Some(root) = self.root_directory.clone() else { return Ok(()) };
+        run_blocking(move || directory::sync_directories(&root, &prefixes)).await
     }
 
     pub(crate) async fn list_paths(&self, prefix: &str) -> Result<Vec<String>> {
-        let paths = self.store.list(Some(&prefix.into())).map_ok(|meta| meta.location.to_string());
-        paths.try_collect().await.map_err(convert_storage_error)
+        Ok(self.list_files(prefix.to_owned()).await?.into_iter().map(|(path, _)| path).collect())
     }
 
     pub(crate) async fn delete_paths(&self, paths: Vec<String>) -> Result<()> {
@@ -151,8 +180,33 @@ impl Repository {
     }
 
     /// Returns the names of the devices that were revoked at `point`.
-    pub async fn read_revoked_devices(&self, point: &RestorePoint) -> Result<Vec<String>> {
+    async fn read_revoked_devices(&self, point: &RestorePoint) -> Result<Vec<String>> {
         decode_value(&point.revocations, &self.read_blob(&point.revocations).await?)
+    }
+
+    /// Returns the devices that were revoked at the newest restore point. With `allow_damaged`, it
+    /// uses the newest point whose list is intact.
+    pub async fn read_newest_revocations(&self, allow_damaged: bool) -> Result<Vec<String>> {
+        let mut time_ms = u64::MAX;
+        loop {
+            let point = (self.find_point(time_ms).await?).ok_or_else(|| {
+                error!(SnapshotNotFound, "the backup has no intact restore point")
+            })?;
+            let error = match self.read_revoked_devices(&point).await {
+                Ok(devices) => return Ok(devices),
+                Err(error) if error.kind == ErrorKind::Corrupt => error,
+                Err(error) => return Err(error),
+            };
+            // A running backup may have expired the point meanwhile.
+            if self.list_points().await?.contains_point(&point) {
+                if !allow_damaged || point.created_at_ms == 0 {
+                    let advice = "--allow-damaged uses the revocations of an earlier point";
+                    bail!(Corrupt, "{}; {advice}", error.message);
+                }
+                tracing::warn!(%error, "using the revocations of an earlier restore point");
+                time_ms = point.created_at_ms - 1;
+            }
+        }
     }
 
     pub(crate) async fn read_point_objects(&self, point: &RestorePoint) -> Result<PointObjects> {
@@ -166,15 +220,39 @@ impl Repository {
         Ok(PointObjects::collect(summaries.iter()))
     }
 
-    /// Fails with `Corrupt` unless every state of `point` decodes, and each of its objects is listed
-    /// with its length. It reads no object.
-    pub async fn verify_point(&self, point: &RestorePoint) -> Result<()> {
+    /// Fails with `Corrupt` unless every state of `point` decodes, and each of its objects matches
+    /// its hash. It skips the objects in `verified_objects`, and adds the others.
+    pub async fn verify_point(
+        &self,
+        point: &RestorePoint,
+        verified_objects: &mut BTreeSet<StoredObject>,
+    ) -> Result<()> {
         self.read_revoked_devices(point).await?;
-        let referenced = self.read_point_objects(point).await?.referenced;
-        match referenced.difference(&self.list_objects(None).await?).next() {
-            Some(object) => bail!(Corrupt, "the backup lacks {}", get_object_path(*object)),
-            None => Ok(()),
-        }
+        let mut objects = self.read_point_objects(point).await?.referenced;
+        objects.retain(|object| !verified_objects.contains(object));
+        let limiter = &CopyLimiter::new(VERIFICATION_UNIT_COUNT);
+        stream::iter(objects.iter().copied().map(Ok))
+            .try_for_each_concurrent(READS_IN_FLIGHT, |object| async move {
+                let _permit = limiter.admit_object(object).await;
+                self.verify_object(object).await
+            })
+            .await?;
+        verified_objects.append(&mut objects);
+        Ok(())
+    }
+
+    async fn verify_object(&self, object: StoredObject) -> Result<()> {
+        let path = get_object_path(object);
+        let fault = match read_whole(&*self.store, &path.as_str().into()).await? {
+            None => "is missing; to copy it again,",
+            Some(content) => {
+                if run_blocking(move || Ok(object.verify_content(&content).is_ok())).await? {
+                    return Ok(());
+                }
+                "does not match its hash; to copy it again, delete it and"
+            }
+        };
+        bail!(Corrupt, "{path} of the backup {fault} restart `lazypage backup run`")
     }
 
     /// Lists the whole objects of one shard, or of all.
@@ -182,16 +260,12 @@ impl Repository {
         &self,
         shard_id: Option<u32>,
     ) -> Result<BTreeSet<StoredObject>> {
-        let prefix =
-            shard_id.map_or_else(|| "layers".into(), lazypage_layers::ObjectId::get_shard_prefix);
-        let listing = self.store.list(Some(&format!("objects/{prefix}").into()));
-        let objects = listing.try_filter_map(|meta| async move {
-            let name = meta.location.as_ref().strip_prefix("objects/");
-            Ok(name
-                .and_then(StoredObject::from_backup_name)
-                .filter(|object| object.length == meta.size))
+        let files = self.list_files(get_objects_prefix(shard_id)).await?;
+        let objects = files.into_iter().filter_map(|(path, length)| {
+            let object = StoredObject::from_backup_name(path.strip_prefix("objects/")?)?;
+            (object.length == length).then_some(object)
         });
-        objects.try_collect().await.map_err(convert_storage_error)
+        Ok(objects.collect())
     }
 
     /// Stores `content`, unless the backup has a copy of `object` with the right length.
@@ -239,7 +313,6 @@ pub(crate) fn convert_join_error(cause: tokio::task::JoinError) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use lazypage_layers::ObjectId;
     use lazypage_store::testing::{S3Fault, S3Mock};
 
     use super::*;

@@ -23,12 +23,13 @@ use tokio::{
 };
 
 use crate::{
-    ClusterSource, Hold, Repository, RestorePoint,
+    ClusterSource, Repository, RestorePoint,
     copier::{Capture, Copier},
     expiry::Expiry,
     point::{PointObjects, ShardEntry},
     read_time_ms,
-    repository::{READS_IN_FLIGHT, convert_join_error, run_blocking},
+    repository::{READS_IN_FLIGHT, convert_join_error, get_objects_prefix, run_blocking},
+    retention::RETENTION_PREFIX,
     state_codec::compress_state,
 };
 
@@ -43,8 +44,8 @@ const MAX_CONFLICT_DELAY: Duration = Duration::from_millis(500);
 pub struct BackupOptions {
     /// The time between the starts of two rounds. Without it, there is one round.
     pub interval: Option<Duration>,
-    /// How long a restore point is kept after the next one.
-    pub retention: Duration,
+    /// Replaces the target's retention, for which a restore point is kept after the next one.
+    pub retention: Option<Duration>,
 }
 
 /// The counters of a running backup.
@@ -75,11 +76,17 @@ pub async fn run_backup(
     options: BackupOptions,
     progress: Arc<BackupProgress>,
 ) -> Result<()> {
+    let mut has_initialized_retention = false;
     loop {
         let run = async {
             let runner =
-                Runner::open(cluster.clone(), repository.clone(), options, progress.clone());
-            runner.await?.run_rounds().await
+                Runner::open(cluster.clone(), repository.clone(), options, progress.clone())
+                    .await?;
+            if !has_initialized_retention {
+                runner.initialize_retention().await?;
+                has_initialized_retention = true;
+            }
+            runner.run_rounds().await
         };
         match (run.await, options.interval) {
             // Another process has added a point.
@@ -172,6 +179,33 @@ fn collect_objects(shards: &[ShardSlot]) -> Option<PointObjects> {
     Some(PointObjects::collect(summaries?.into_iter()))
 }
 
+/// Returns the digests of the states that `cluster` must have restored to continue after `newest`, which
+/// is a point of another cluster. It fails if that cluster has added a point since the restore, as in a drill.
+async fn read_held_states(
+    repository: &Repository,
+    cluster: ClusterIdentity,
+    newest: &RestorePoint,
+) -> Result<Vec<Digest>> {
+    let hold = repository.read_hold(cluster.cluster_id).await?;
+    let Some(hold) = hold.filter(|hold| hold.newest_sequence == newest.sequence) else {
+        bail!(
+            InvalidArgument,
+            "the target holds the backup of cluster {}, but this is cluster {}; use another \
+             prefix or directory",
+            newest.cluster.cluster_id,
+            cluster.cluster_id
+        );
+    };
+    let point = &hold.point;
+    stream::iter(0..cluster.shard_count)
+        .map(|shard_id| async move {
+            Ok(Digest::hash_bytes(&repository.read_state(point, shard_id).await?))
+        })
+        .buffered(READS_IN_FLIGHT)
+        .try_collect()
+        .await
+}
+
 impl Runner {
     async fn open(
         source: Arc<dyn ClusterSource>,
@@ -185,20 +219,11 @@ impl Runner {
         let identified = source.clone();
         let cluster = run_blocking(move || identified.identify_cluster()).await?;
         let mut shards = Vec::from_iter((0..cluster.shard_count).map(|_| ShardSlot::default()));
-        if let Some(point) = &newest {
-            // A restored cluster continues the backup, unless the old one has done so, as in a drill.
-            let is_last_restored = |hold: Hold| hold.newest_sequence == point.sequence;
-            if point.cluster != cluster
-                && !repository.read_hold(cluster.cluster_id).await?.is_some_and(is_last_restored)
-            {
-                bail!(
-                    InvalidArgument,
-                    "the target holds the backup of cluster {}, but this is cluster {}; use another \
-                     prefix or directory",
-                    point.cluster.cluster_id,
-                    cluster.cluster_id
-                );
-            }
+        let mut held_states = Vec::new();
+        if let Some(point) = newest.as_ref().filter(|point| point.cluster != cluster) {
+            // No state of the other cluster is kept for a slow shard, since it is of another history.
+            held_states = read_held_states(&repository, cluster, point).await?;
+        } else if let Some(point) = &newest {
             let loads =
                 stream::iter(point.shards.clone()).map(|entry| ShardSlot::load(&repository, entry));
             match loads.buffered(READS_IN_FLIGHT).try_collect().await {
@@ -210,7 +235,7 @@ impl Runner {
             }
         }
         Ok(Self {
-            copier: Arc::new(Copier::open(source, repository, progress).await?),
+            copier: Arc::new(Copier::open(source, repository, progress, held_states).await?),
             options,
             cluster,
             newest_objects: collect_objects(&shards),
@@ -221,6 +246,20 @@ impl Runner {
             copies: JoinSet::new(),
             expiry_task: JoinSet::new(),
         })
+    }
+
+    /// Stores the retention of the options, or the default one in a new target.
+    async fn initialize_retention(&self) -> Result<()> {
+        let repository = &self.copier.repository;
+        match self.options.retention {
+            Some(retention) => repository.store_retention(retention).await?,
+            None if self.sequence == 0 => repository.store_default_retention().await?,
+            None if repository.read_retention().await?.is_none() => tracing::warn!(
+                "the target has no retention, so its restore points do not expire; pass --retention once"
+            ),
+            None => {}
+        }
+        Ok(())
     }
 
     async fn run_rounds(mut self) -> Result<()> {
@@ -304,8 +343,11 @@ impl Runner {
         if run_blocking(move || source.identify_cluster()).await? != self.cluster {
             return Err(describe_stale_runner());
         }
-        let is_discontinuous =
-            !self.newest_objects.as_ref().is_some_and(|newest| objects.is_continuation_of(newest));
+        // A skipped claim may still become a point, with later states than those that were loaded.
+        let may_precede_claim =
+            sequence > self.sequence + 1 && self.shards.iter().any(|shard| shard.version.is_none());
+        let is_discontinuous = may_precede_claim
+            || !self.newest_objects.as_ref().is_some_and(|it| objects.is_continuation_of(it));
         if is_discontinuous {
             // The expiry may be deleting an object that this point refers to again.
             self.wait_for_expiry().await?;
@@ -314,6 +356,9 @@ impl Runner {
         if is_discontinuous && !objects.referenced.iter().all(is_stored) {
             return Err(describe_stale_runner());
         }
+        let changed_shards = (0..).zip(&self.shards).filter(|(_, shard)| shard.new_state.is_some());
+        let prefixes = changed_shards.map(|(shard_id, _)| get_objects_prefix(Some(shard_id)));
+        let prefixes = prefixes.chain(["states", RETENTION_PREFIX].map(String::from)).collect();
         stream::iter(&mut self.shards)
             .map(Ok)
             .try_for_each_concurrent(READS_IN_FLIGHT, |shard| shard.store_state(&copier, sequence))
@@ -324,6 +369,8 @@ impl Runner {
             _ => repository.write_blob(sequence, encode_value(&revoked_devices)).await?,
         };
         self.revocations = Some((revoked_devices, revocations.clone()));
+        // A listed object may come from a process that was killed before its fsync.
+        repository.sync_prefixes(prefixes).await?;
         let point = RestorePoint {
             sequence,
             cluster: self.cluster,

@@ -8,7 +8,7 @@ use tracing_subscriber::EnvFilter;
 const FILTER_VARIABLE: &str = "LAZYPAGE_LOG";
 /// The Raft library logs every message at `info`, and every failed send at `warn`.
 pub const SERVER_FILTER: &str = "warn,lazypage=info";
-pub const CLIENT_FILTER: &str = "error";
+pub const CLIENT_FILTER: &str = "error,lazypage_backup=warn";
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum LogFormat {

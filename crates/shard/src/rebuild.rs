@@ -77,10 +77,14 @@ impl Shard {
             if !volume.head.is_importing
                 && !self.lock_state().has_had_volume(volume.head.snapshot.volume_id)
             {
+                let (recovery, command) = match self.lock_state().header.has_unfinished_restore() {
+                    true => ("restore", "backup restore"),
+                    false => ("rebuild", "cluster rebuild"),
+                };
                 bail!(
                     InvalidArgument,
-                    "the rebuild has not recovered volume {:?} yet; wait for `lazypage cluster \
-                     rebuild`, or repeat it",
+                    "the {recovery} has not recovered volume {:?} yet; wait for `lazypage \
+                     {command}`, or repeat it",
                     volume.name
                 );
             }

@@ -95,6 +95,9 @@ for label, has_fault in (("control", False), ("EIO", True)):
         rows == [("first",), ("second",)] or (has_fault and result.returncode),
         f"exit {result.returncode}, rows {rows}",
     )
+    if result.returncode:
+        # The last check needs a hold.
+        run_lazypage("backup", "restore", *flags, check=True)
     standby.run_command("down")
 
 # The restores were drills. The primary continues, and no later point needs the volume's objects.
@@ -102,7 +105,9 @@ os.environ["LAZYPAGE_CONFIG"] = primary_config
 run_lazypage("volume", "delete", volume, "--purge", check=True)
 run_lazypage("gc", primary.create_volume("CREATE TABLE job(name)"), check=True)
 for label, directory in held_directories.items():
-    for hold_path in (directory / "holds").glob("*"):
+    hold_paths = list((directory / "holds").glob("*"))
+    assert hold_paths
+    for hold_path in hold_paths:
         earlier_objects = list_objects(directory)
         flags = ("--once", "--retention=0s", "--target", directory.as_uri())
         result = run_with_stat_error(

@@ -2,7 +2,10 @@
 
 mod restore;
 
+pub use restore::check_no_partial_restore;
+
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -27,7 +30,7 @@ use super::server::listen_for_shutdown;
 use crate::{
     context::GlobalArguments,
     memory_setup::{MemoryPages, configure_server_memory},
-    output::{Report, format_time},
+    output::{Report, format_duration, format_time},
 };
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,7 +44,7 @@ pub enum BackupCommand {
     Status {
         #[command(flatten)]
         location: TargetArguments,
-        /// Also check that the target has every object of the oldest and the newest restore point
+        /// Also read every object of the oldest and the newest restore point, and check its hash
         #[arg(long)]
         verify: bool,
     },
@@ -83,9 +86,9 @@ pub struct RunArguments {
     /// The time between two restore points
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration, conflicts_with = "once")]
     interval: Duration,
-    /// How long earlier restore points are kept
-    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
-    retention: Duration,
+    /// Change how long the target keeps earlier restore points [default: unchanged, or 7d for a new target]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
     /// Serve /metrics at this address, without authentication
     #[arg(long, value_name = "ADDRESS")]
     metrics_listen: Option<SocketAddr>,
@@ -193,8 +196,10 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
     let newest = (repository.find_point(u64::MAX).await?)
         .ok_or_else(|| error!(SnapshotNotFound, "the target has no restore point yet"))?;
     let points = repository.read_all_points().await?;
+    let retention = repository.read_retention().await?;
+    let mut verified_objects = BTreeSet::new();
     for point in points.first().into_iter().chain([&newest]).filter(|_| verify) {
-        let result = repository.verify_point(point).await;
+        let result = repository.verify_point(point, &mut verified_objects).await;
         // A running backup may have expired the point meanwhile.
         if result.is_err() && repository.list_points().await?.contains_point(point) {
             result?;
@@ -214,6 +219,8 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
         "volume_count": newest.count_volumes(),
         "restore_point_count": points.len(),
         "oldest_time": points.first().map(|point| &point["time"]),
+        "retention": retention.map(|it| format_duration(it.as_millis() as u64)),
+        "retention_ms": retention.map(|it| it.as_millis() as u64),
         "restore_points": points,
         "holds": [],
     });
@@ -225,6 +232,7 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
         "volume_count",
         "restore_point_count",
         "oldest_time",
+        "retention",
     ];
     let mut report = Report::from_fields(json, &fields);
     if !holds.is_empty() {

@@ -9,7 +9,10 @@ use lazypage_core::{error, wire::RebuildOptions};
 use lazypage_shard::{RebuildFailure, RebuildReport, RebuiltVolume};
 use serde_json::{Value, json};
 
-use super::local_cluster::{open_cluster, select_local_config};
+use super::{
+    backup::check_no_partial_restore,
+    local_cluster::{open_cluster, select_local_config},
+};
 use crate::{
     context::GlobalArguments,
     output::{Report, describe_failure, format_time},
@@ -68,6 +71,7 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
     if !is_dry_run {
         let has_list = arguments.no_revoked_devices || !arguments.revoked_devices.is_empty();
         admin.take_over_storage(force, has_list.then(|| arguments.revoked_devices.clone()))?;
+        check_no_partial_restore(&admin)?;
     }
     let shards =
         admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;

@@ -261,6 +261,63 @@ fn earlier_restore_point_undoes_a_purge_and_its_cluster_can_continue_the_backup(
 }
 
 #[test]
+fn target_keeps_its_retention_and_one_without_a_retention_expires_nothing() {
+    let (cluster, target) = (start_small_cluster(), Target::create_directory());
+    let back_up = |flags| {
+        target.back_up(&cluster, flags);
+        let status = target.run(&cluster, "status").expect_success();
+        json!([status["retention"], status["restore_point_count"]])
+    };
+    assert_eq!(back_up(""), json!(["7d", 1]));
+    assert_eq!(back_up("--retention 0s"), json!(["0s", 1]));
+    assert_eq!(back_up(""), json!(["0s", 1]));
+    // Release 0.4.0 stored none.
+    target.list_files("retention").iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(back_up(""), json!([null, 2]));
+    assert_eq!(back_up("--retention 90d"), json!(["90d", 3]));
+}
+
+#[test]
+fn restore_needs_a_flag_to_skip_damaged_revocations_of_the_newest_point() {
+    let (old, target) = (start_small_cluster(), Target::create_directory());
+    old.cli.run_ok("device revoke first");
+    target.back_up(&old, "");
+    old.cli.run_ok("device revoke second");
+    target.back_up(&old, "");
+    let has_name = |path: &PathBuf| fs::read(path).unwrap().ends_with(b"second");
+    fs::write(target.list_files("states").into_iter().find(has_name).unwrap(), "damaged").unwrap();
+
+    let new = start_small_cluster();
+    target.restore(&new, "").expect_error(1, "Corrupt");
+    target.restore(&new, "--allow-damaged").expect_success();
+    assert_eq!(list_field(&new.cli.run_ok("device list-revoked"), "devices", "device"), ["first"]);
+}
+
+#[test]
+fn partial_restore_has_stored_its_revocations_and_refuses_a_rebuild() {
+    let (old, target) = (start_small_cluster(), Target::create_directory());
+    let mut names = (0..).map(|index| format!("jobs{index}"));
+    let name = names.find(|name| lazypage_transport::find_shard_id(name, 4) == 3).unwrap();
+    old.cli.import_sql(&name, &build_jobs_sql(10));
+    old.cli.run_ok("device revoke stolen");
+    target.back_up(&old, "");
+    // The state of the last shard is the largest.
+    let path = target.list_files("states").remove(0);
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+
+    let new = start_small_cluster();
+    target.restore(&new, "").expect_error(1, "Corrupt");
+    assert_eq!(list_field(&new.cli.run_ok("device list-revoked"), "devices", "device"), ["stolen"]);
+    let error = new.cli.run("cluster rebuild --force").expect_error(1, "InvalidArgument");
+    assert!(error["message"].as_str().unwrap().contains("backup restore"), "{error}");
+    fs::write(&path, content).unwrap();
+    target.run(&new, "run --once").expect_error(1, "InvalidArgument");
+    assert_eq!(list_field(&target.restore(&new, "").expect_success(), "volumes", "name"), [&*name]);
+    target.back_up(&new, "");
+}
+
+#[test]
 fn restore_keeps_forks_of_a_purged_volume_and_snapshots_by_time() {
     let old = TestCluster::start_with(|options| options.node_count = 1);
     let target = Target::create_directory();
@@ -326,6 +383,7 @@ fn restore_refuses_a_used_cluster_and_names_the_volume_whose_object_is_damaged()
     target.run(&new, "run --once").expect_error(1, "InvalidArgument");
     fs::write(&path, [&[0; 1000], &content[1000..]].concat()).unwrap();
     target.restore(&new, "--verify").expect_error(1, "Corrupt");
+    target.run(&old, "status --verify").expect_error(1, "Corrupt");
 
     // A backup replaces an object that an interrupted put has left empty.
     fs::write(&path, "").unwrap();

@@ -26,6 +26,19 @@ pub enum BackupOperation {
     FinishRestore,
     /// Replies `Json` with the id of the hold that `StageRestore` has stored, if there is one.
     FindHold,
+    /// Replies with one `Json` [`RestoreStage`] for each shard.
+    ListRestoreStages,
+}
+
+/// How far one shard is in a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStage {
+    /// No restore has reached the shard.
+    NotStarted,
+    /// The shard has accepted a captured state, and has adopted none of its volumes.
+    Staged,
+    /// The shard has adopted a volume, or has finished.
+    Serving,
 }
 
 /// What a backup must know about a cluster.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use lazypage_core::{Digest, Result, UploadPriority, bail, error};
+use lazypage_core::{Digest, Result, UploadPriority, bail, error, wire::RestoreStage};
 use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
 use tokio::time::sleep;
 
@@ -42,6 +42,18 @@ impl Shard {
         // The volumes of a lost cluster in this cluster's storage would be swept.
         self.check_rebuild_complete().await?;
         self.lock_state().check_has_no_volume()
+    }
+
+    /// Returns how far the shard is in a restore.
+    pub fn get_restore_stage(&self) -> RestoreStage {
+        let header = &self.lock_state().header;
+        if header.restored_state.is_none() {
+            RestoreStage::NotStarted
+        } else if header.has_unfinished_restore() && header.count_adopted_volumes() == 0 {
+            RestoreStage::Staged
+        } else {
+            RestoreStage::Serving
+        }
     }
 
     /// On the leader, makes the volumes of the captured `state` the source of the next rebuild. A

@@ -7,8 +7,8 @@ use clap::Args;
 use lazypage_backup::{ClusterSource, Repository, SourceRecord};
 use lazypage_client::{Client, admin::Admin};
 use lazypage_core::{
-    Access, Digest, error,
-    wire::{BackupOperation, RebuildOptions},
+    Access, Digest, ErrorKind, error,
+    wire::{BackupOperation, RebuildOptions, RestoreStage},
 };
 use lazypage_transport::{ClientConfig, token::ALL_VOLUMES};
 use serde_json::json;
@@ -50,7 +50,7 @@ pub struct RestoreArguments {
     /// Read every page of the backup first, and check its checksum
     #[arg(long)]
     verify: bool,
-    /// Also restore the volumes that lack an object; a read of a lost page fails
+    /// Also restore the volumes that lack an object; a read of a lost page fails. Also accept earlier revocations if the newest are damaged
     #[arg(long)]
     allow_damaged: bool,
 }
@@ -74,10 +74,10 @@ pub fn restore_cluster(
     let time_ms = arguments.at.map_or(u64::MAX, |time| {
         time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     });
-    // A repeated restore holds its point, even if that has expired, and has revoked these already.
-    let requested = runtime.block_on(repository.find_point(time_ms)).ok().flatten();
-    let read_devices = |point| runtime.block_on(repository.read_revoked_devices(point)).ok();
-    let revoked_devices = requested.as_ref().and_then(read_devices).unwrap_or_default();
+    let RestoreArguments { verify, allow_damaged, .. } = *arguments;
+    let requested = runtime.block_on(repository.find_point(time_ms))?;
+    // `--at` selects the data. It does not undo a revocation.
+    let revoked_devices = runtime.block_on(repository.read_newest_revocations(allow_damaged))?;
     let cluster = Cluster(connect_unrevoked_admin(global, &revoked_devices)?);
     let (identity, admin) = (cluster.identify_cluster()?, &cluster.0);
     admin.run_backup_step::<()>(BackupOperation::CheckRestore)?;
@@ -86,17 +86,18 @@ pub fn restore_cluster(
         identity.shard_count,
         time_ms,
     ))?;
-    let revoked_devices = runtime.block_on(repository.read_revoked_devices(&point))?;
     if requested.is_some_and(|requested| requested.sequence > point.sequence) {
         eprintln!(
             "warning: this cluster continues its earlier restore; a later restore point needs a new cluster"
         );
     }
     let source = serde_json::to_string(&SourceRecord { location, hold_id: identity.cluster_id })?;
+    // The revocations are stored before any rebuild can adopt a volume. Once a shard serves, storing
+    // them again would undo a later `device restore`.
+    let is_serving = list_restore_stages(admin)?.contains(&RestoreStage::Serving);
+    // `CheckRestore` has shown that the cluster owns its storage, so this only imports the revocations.
+    admin.take_over_storage(false, Some(if is_serving { Vec::new() } else { revoked_devices }))?;
     admin.run_backup_step::<()>(BackupOperation::StageRestore { source })?;
-    // The cluster owns its storage already, so this only imports the revocations.
-    admin.take_over_storage(false, Some(revoked_devices))?;
-    let RestoreArguments { verify, allow_damaged, .. } = *arguments;
     let options = RebuildOptions { is_dry_run: false, skip_checksums: !verify, allow_damaged };
     let time = format_time(point.get_time_ms());
     describe_rebuild(&admin.rebuild_volumes(options)?, |counts| {
@@ -109,6 +110,27 @@ pub fn restore_cluster(
         report.json["time"] = json!(time);
         report
     })
+}
+
+/// Returns the stage of each shard, or none for a cluster of release 0.4.0.
+fn list_restore_stages(admin: &Admin) -> Result<Vec<RestoreStage>> {
+    match admin.run_backup_step(BackupOperation::ListRestoreStages) {
+        Err(error) if error.kind == ErrorKind::UnsupportedVersion => Ok(Vec::new()),
+        stages => Ok(stages?),
+    }
+}
+
+/// Fails if a restore has reached only some shards. A rebuild would omit the volumes of the others.
+pub fn check_no_partial_restore(admin: &Admin) -> Result<()> {
+    let stages = list_restore_stages(admin)?;
+    let missing_count = stages.iter().filter(|stage| **stage == RestoreStage::NotStarted).count();
+    if 0 < missing_count && missing_count < stages.len() {
+        let advice = "repeat `lazypage backup restore`";
+        let error =
+            error!(InvalidArgument, "a restore has not reached {missing_count} shard(s); {advice}");
+        return Err(error.into());
+    }
+    Ok(())
 }
 
 /// `cluster init` names its token `admin`. If the backup revokes the token in use, the restore signs

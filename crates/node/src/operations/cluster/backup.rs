@@ -51,9 +51,9 @@ pub async fn run_backup_operation(
             send_to_all_shards(node, request, sink).await?;
             node.restore_source.store_location(source).await
         }
-        BackupOperation::CheckRestore | BackupOperation::CountUncopiedBytes => {
-            send_to_all_shards(node, request, sink).await
-        }
+        BackupOperation::CheckRestore
+        | BackupOperation::ListRestoreStages
+        | BackupOperation::CountUncopiedBytes => send_to_all_shards(node, request, sink).await,
         BackupOperation::FindHold => match node.restore_source.read_record().await? {
             Some(record) => send_json(sink, json!(record.hold_id)).await,
             None => Ok(()),
@@ -85,6 +85,9 @@ pub async fn run_backup_part(context: &Context<'_>, operation: &BackupOperation)
             Ok(())
         }
         BackupOperation::CheckRestore => shard.check_restorable().await,
+        BackupOperation::ListRestoreStages => {
+            send_json(sink, json!(shard.get_restore_stage())).await
+        }
         BackupOperation::StageRestore { source } => {
             let SourceRecord { location, hold_id } = SourceRecord::decode_json(source.as_bytes())?;
             let repository = Repository::open(&location)?;
