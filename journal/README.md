@@ -7,6 +7,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 | --- | --- |
 | [`decisions/`](decisions) | One file for each design decision. They are listed below |
 | [`results/`](results) | Measurements, reviews, and the lists of promises that were checked |
+| [`results/full-size-0.4/`](results/full-size-0.4/full-size.md) | Where the time goes in the main job at full size, and the [work on the largest database](results/full-size-0.4/hot-volume.md), with scripts and patches |
 | [`bugs/`](bugs) | One file for each bug, with its state in line 3, and leads that have no test |
 
 ## Writes and conflicts
