@@ -108,7 +108,8 @@ def encode_rows(rows: Iterable[Sequence[Any]]) -> str:
 
 def create_database(path: Path | str, page_size: int = 4096) -> sqlite3.Connection:
     """Creates the content of LSN 1. A `page_size` below 4096 also enables auto_vacuum."""
-    connection = sqlite3.connect(path, isolation_level=None)
+    # A cached statement would survive `deserialize`, with the root pages of the replaced database.
+    connection = sqlite3.connect(path, isolation_level=None, cached_statements=0)
     connection.execute(f"PRAGMA page_size = {page_size}")
     connection.execute(f"PRAGMA auto_vacuum = {int(page_size < 4096)}")
     connection.executescript(f"BEGIN; {SCHEMA}")

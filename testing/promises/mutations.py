@@ -2,10 +2,19 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from typing import Any
 
 from checker import VolumeChecker, build_lsn_bound, check_history
-from common import ACCOUNT_COUNT, HEAD_QUERY, SCAN_QUERY, TOTAL_QUERY, Event, encode_rows
+from common import (
+    ACCOUNT_COUNT,
+    HEAD_QUERY,
+    SCAN_QUERY,
+    TOTAL_QUERY,
+    Event,
+    create_database,
+    encode_rows,
+)
 from reference_history import build_reference_history
 
 
@@ -89,6 +98,18 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     yield "DuplicateCommit", mutate_event(final, journal=[*journal, (extra_lsn, journal[1][1])])
     yield "UnexplainedCommit", mutate_event(final, journal=[*journal, (extra_lsn, "unknown")])
     yield "RefusedButApplied", mutate_event(commit, status=None, error="Conflict")
+    # Only a later attempt of the same transaction excuses a reused id.
+    invocation = checker.invocations[commit["operation"]]
+    other_attempts = [
+        invocation
+        | {"operation_id": group, "attempt_group": group, "time": invocation["time"] + delay}
+        for group, delay in (("own", -0.001), ("other", 0.001))
+    ]
+    reuse = commit | {"type": "refusal", "error": "TransactionIdReused", "message": ""}
+    yield (
+        "UnfoundedRefusal",
+        [*mutate_event(invocation, attempt_group="own"), *other_attempts, reuse],
+    )
     yield "WrongWriteResult", mutate_event(commit, rows="[(-1,)]")
     swapped_ids = {
         commit["lsn"]: earlier_commit["operation"],
@@ -180,8 +201,25 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     yield "DroppedWrite", [*events, applied | {"operation_id": dropped_id}, queued]
 
 
+def check_model_restore() -> None:
+    """Fails if a statement from before `deserialize` reads a root page of the old database."""
+    images = []
+    for names in ("ab", "ba"):
+        with closing(create_database(":memory:")) as database:
+            for name in names:
+                database.execute(f"CREATE TABLE {name} AS SELECT '{name}' AS name")
+            images.append(database.serialize())
+    with closing(create_database(":memory:")) as model:
+        for image in images * 2:
+            model.deserialize(image)
+            for name in "ab":
+                rows = model.execute(f"SELECT name FROM {name}").fetchall()
+                assert rows == [(name,)], f"table {name} of the restored model has the rows {rows}"
+
+
 def run_self_test() -> list[tuple[str, bool]]:
     """Returns each mutation's expected violation kind, and whether the checker reports it."""
+    check_model_restore()
     events = build_reference_history()
     violations, _ = check_history(events)
     assert not violations, f"the reference history has violations: {violations}"

@@ -1,14 +1,14 @@
 """K2 (journal/bugs/bug-k2-takeover-during-outage.md).
 Input: a second cluster runs `cluster rebuild` on the bucket of a running one, which may get 503 from
 object storage. The first cluster receives a write 15 s after that returns.
-Expected: (O15, B1, S1) the rebuild fails and the first cluster keeps the row, unless the operator has
-wrongly declared an isolated cluster stopped. That limit loses the row, and fences the first cluster.
+Expected: (O15, B1, S1) the rebuild fails and the first cluster keeps the row.
+`k02_rebuild_ignores_reachable_owner` has the isolated cluster that is wrongly declared stopped.
 bb9feb3: the rebuild succeeds without a declaration.
 """
 
 import time
 
-from support import capture_error, check_result, exit_with_status, wait_until
+from support import capture_error, check_result, exit_with_status
 from support.manual_cluster import ServeCluster, start_s3_endpoint
 
 
@@ -26,13 +26,8 @@ def run_scenario(name: str, has_outage: bool, flags: list[str], expected_exit_co
     time.sleep(15 if flags else 30)
     _, error = capture_error(replica.execute, "INSERT INTO job VALUES ('second', 0)")
     has_outage = False
-    if expected_exit_code:
-        names = owner.read_job_names()
-        is_correct = error is None and names == ["first", "second"]
-    else:
-        names = successor.read_job_names()
-        is_fenced = wait_until(lambda: isinstance(owner.read_job_names(timeout=3), str), 30)
-        is_correct = error is None and is_fenced and names == ["first"]
+    names = owner.read_job_names()
+    is_correct = error is None and names == ["first", "second"]
     actual = f"{exit_code=}, {error=}, {names=}"
     check_result(name, exit_code == expected_exit_code and is_correct, actual)
     owner.kill_nodes()
@@ -42,5 +37,4 @@ def run_scenario(name: str, has_outage: bool, flags: list[str], expected_exit_co
 DECLARATION = ["--old-cluster-is-stopped"]
 run_scenario("control: the owner answers the challenge", False, DECLARATION, 1)
 run_scenario("an isolated owner, without a declaration", True, [], 2)
-run_scenario("limit: an isolated owner is declared stopped", True, DECLARATION, 0)
 exit_with_status()

@@ -1,8 +1,8 @@
 """K5, first part.
 Input: a follower crashes, the other two nodes commit a row, and lose power. One of them restarts
 with a disk snapshot from before the commit, the other with an empty disk.
-Expected: the limit of P1 for two bad disks (journal/bugs/bug-k5-lost-disk-after-recover.md). The shard
-serves without the row. The device that committed it gets `VolumeRecreated`, and its write is not applied.
+Expected: two bad disks are outside the fault model of P1 (journal/bugs/bug-k5-lost-disk-after-recover.md).
+If the shard serves without the row, the device that committed it gets `VolumeRecreated`, and its write is not applied.
 """
 
 import shutil
@@ -36,6 +36,6 @@ def run_scenario(is_rolled_back):
 names, _ = run_scenario(is_rolled_back=False)
 check_result("control: one empty disk", names == ["first", "second", "other", "third"], names)
 result = run_scenario(is_rolled_back=True)
-is_correct = result == (["first", "other"], "VolumeRecreated")
-check_result("limit: one older and one empty disk", is_correct, result)
+is_correct = result in ((names, None), (["first", "other"], "VolumeRecreated"))
+check_result("one older and one empty disk lose no row silently", is_correct, result)
 exit_with_status()

@@ -3,8 +3,8 @@ Input: on three machines with colocated stores, node3 is down until it is demote
 node3 returns, and the operator runs `cluster recover --lost-node node2`. A row is committed. After
 a power loss, machine 1 starts on a disk snapshot from before the recovery, and machine 2 on its
 intact disk. Machine 3 starts last, also intact.
-Expected: one older disk loses no commit (P1.3, O10). If machine 3 is absent for `dead_timeout`, that
-requires an empty directory on node2, which was declared lost. Its old one is a limit of P1.
+Expected: one older disk loses no commit (P1.3, O10). If machine 3 is absent for `dead_timeout`, node2
+has an empty directory here. `k05_returning_lost_node_loses_commit` has its old one.
 fd75f69: node1 and node2 serve without the row, which is still absent after node3 starts.
 """
 
@@ -43,10 +43,6 @@ def run_scenario(name: str, is_rolled_back: bool, is_absence_long: bool, is_empt
     if is_emptied:
         shutil.rmtree(cluster.get_disk(2))
     cluster.start_nodes(1, 2)
-    if is_absence_long and not is_emptied:
-        names = cluster.read_job_names(timeout=90)
-        check_result(name, names == ["first"], names)
-        return
     assert cluster.read_job_names(timeout=40 if is_absence_long else 8) != ["first"], name
     cluster.start_nodes(3)
     cluster.wait_until_ready(timeout=12)
@@ -59,7 +55,6 @@ SCENARIOS = (
     ("control: an intact disk", False, False, False),
     ("an older disk", True, False, False),
     ("a long absence, and an empty node2", True, True, True),
-    ("limit: a long absence, and the old disk of node2", True, True, False),
 )
 list(ThreadPoolExecutor().map(lambda arguments: run_scenario(*arguments), SCENARIOS))
 exit_with_status()
