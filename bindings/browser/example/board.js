@@ -68,11 +68,16 @@ installServiceWorker();
 // Editing
 
 const edits = new EditStore(replica);
-/** By form control: its job's `id`, the `value` that it was given with its `readToken`, and whether it `isEdited` since. */
+/**
+ * By form control: its job's `id`, the `value` that it was given with its `readToken`, and whether it `isEdited` since.
+ * A status also has `opened`, with the `readToken` of the value that it showed when the user opened its list.
+ */
 const controlStates = new WeakMap();
 
 function readDraft(control) {
-  const { id, value, readToken } = controlStates.get(control);
+  const state = controlStates.get(control);
+  const { id, value } = state;
+  const { readToken } = state.opened ?? state;
   // A text area reports every line break as LF.
   return { id, name: control.name, readToken, value: value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value };
 }
@@ -84,7 +89,7 @@ async function saveControl(control) {
   const draft = readDraft(control);
   const saving = draft.value !== state.value && edits.saveEdit(draft);
   removeDraft(draft);
-  Object.assign(state, { value: draft.value, isEdited: false });
+  Object.assign(state, { value: draft.value, isEdited: false, opened: null });
   await saving;
   await renderPage();
 }
@@ -97,19 +102,23 @@ document.onvisibilitychange = window.onpagehide = () => saveControls(getElement(
 // Conflicts. Each card has a key, a text, and a function for each button.
 
 const describeValues = (id, name, mine, theirs) =>
-  `Job #${id}: you set the ${name} to “${mine}”, but someone else set it to “${theirs}”.`;
+  `Job #${id}: you set the ${name} to “${mine}”,\nbut someone else set it to “${theirs}”.`;
 
 const describeDeletion = (id, name, mine) => `Job #${id} was deleted, so your ${name} “${mine}” was not saved.`;
 
 function describeRefusal({ transactionId, message, script }) {
   const values = script.statements.flatMap(({ parameters }) => parameters ?? []).join(", ");
-  return { key: transactionId, text: `An edit (${values}) was not saved: ${message}`, theirs: () => replica.discardWrite(transactionId) };
+  return { key: transactionId, text: `An edit (${values}) was not saved: ${message}`, discard: () => replica.discardWrite(transactionId) };
 }
 
 /** Returns null if both values are equal, and discards the edit. */
 async function describeFailedEdit(edit) {
   const { id, name, value, error, message } = edit;
-  const { value: currentValue, readToken } = await edits.readField(edit);
+  const field = await edits.readField(edit).catch((error) => {
+    if (!MISSING_PAGE_ERRORS.includes(error.kind)) throw error;
+  });
+  if (!field) return { key: getEditKey(edit), id, text: `Job #${id}: your ${name} “${value}” was not saved. Connect to see the other value.` };
+  const { value: currentValue, readToken } = field;
   // The click on a button first saves what the user has typed since the card was rendered.
   const getLatestValue = () => (findUnsavedEdit(edit) ?? edit).value;
   if (currentValue === getLatestValue()) {
@@ -117,12 +126,13 @@ async function describeFailedEdit(edit) {
     edits.discardEdits(edit).then(renderPage, () => {});
     return null;
   }
-  const card = { key: JSON.stringify([id, name, currentValue]), theirs: () => edits.discardEdits(edit) };
-  if (currentValue === null) return { ...card, text: describeDeletion(id, name, value) };
+  const card = { key: JSON.stringify([id, name, currentValue]), id };
+  const discard = () => edits.discardEdits(edit);
+  if (currentValue === null) return { ...card, text: describeDeletion(id, name, value), discard };
   const text = ["Conflict", "Blocked"].includes(error)
     ? describeValues(id, name, value, currentValue)
     : `Job #${id}: your ${name} “${value}” was not saved, and it is “${currentValue}”. ${message}`;
-  return { ...card, text, mine: () => edits.saveEdit({ id, name, value: getLatestValue(), readToken, isChosen: true }) };
+  return { ...card, text, theirs: discard, mine: () => edits.saveEdit({ id, name, value: getLatestValue(), readToken, isChosen: true }) };
 }
 
 async function listConflictCards(outbox) {
@@ -132,6 +142,7 @@ async function listConflictCards(outbox) {
 }
 
 function updateConflictCard(card, conflict) {
+  card.dataset.job = conflict.id ?? "";
   card.querySelector("p").textContent = conflict.text;
   const buttons = [...card.querySelectorAll("button")];
   for (const button of buttons) {
@@ -156,7 +167,7 @@ function createJobRow({ key: id }) {
   row.querySelector("b").textContent = `#${id}`;
   row.querySelector("select").append(...STATUSES.map((status) => new Option(status)));
   for (const control of row.querySelectorAll("[name]")) {
-    const state = { id, value: "", readToken: null, isEdited: false };
+    const state = { id, value: "", readToken: null, isEdited: false, opened: null };
     controlStates.set(control, state);
     control.ariaLabel = `${control.name} of job ${id}`;
     control.oninput = () => {
@@ -165,11 +176,15 @@ function createJobRow({ key: id }) {
       if (!row.querySelector(".mark").dataset.state) showMark(row, "unsaved");
       storeDraft(readDraft(control));
     };
-    // While its list is open, a status keeps the read token of the value that the user saw.
-    if (control.options) control.onpointerdown = control.onkeydown = () => void (state.isEdited = true);
+    if (control.options) {
+      // No event reports that a list has closed, so the value itself stays current.
+      control.onpointerdown = control.onkeydown = () => void (state.opened = { readToken: state.readToken });
+      control.onpointercancel = () => void (state.opened = null);
+    }
     // Typing that ends with the old value fires no `change` event.
     control.onchange = control.onblur = () => saveControl(control);
   }
+  row.querySelector(".mark").onclick = () => getElement("conflicts").querySelector(`[data-job="${id}"]`)?.scrollIntoView({ block: "center" });
   // Enter saves a note, and Shift+Enter starts a new line.
   row.querySelector("textarea").onkeydown = (event) => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -181,8 +196,12 @@ function createJobRow({ key: id }) {
 
 function fitHeight(control) {
   if (!control.rows) return;
+  // The measurement collapses the note, which must not shorten the page and move its scroll position.
+  const row = control.parentElement;
+  row.style.minHeight = `${row.offsetHeight}px`;
   control.style.height = "auto";
   control.style.height = `${control.scrollHeight + control.offsetHeight - control.clientHeight}px`;
+  row.style.minHeight = "";
 }
 
 window.onresize = () => getElement("jobs").querySelectorAll("textarea").forEach(fitHeight);
@@ -204,8 +223,10 @@ function updateJobRow(row, { fields, mark }, failedEdits) {
     if (value === state.value) state.readToken = readToken;
     if (state.isEdited) continue;
     if (control.options && ![...control.options].some((option) => option.value === value)) control.add(new Option(value, value));
-    if (control.value !== value) control.value = value;
-    fitHeight(control);
+    if (control.value !== value) {
+      control.value = value;
+      fitHeight(control);
+    }
     Object.assign(state, { readToken, value });
   }
   showMark(row, mark);

@@ -64,7 +64,7 @@ export class EditStore {
 
   /**
    * Queues an edit. With the same `transactionId`, it is applied once. An edit of a field in conflict
-   * ends that conflict only if it `isChosen` over the other value, or if it contains that value.
+   * ends that conflict only if it `isChosen` over the other value.
    */
   saveEdit({ id, name, value, readToken, isChosen = false, transactionId = crypto.randomUUID() }) {
     const edit = { id, name, value, readToken, isChosen, transactionId, tabId: TAB_ID };
@@ -109,21 +109,15 @@ export class EditStore {
     const { id, name, value, transactionId } = edit;
     try {
       const refusedEdits = await this.#listRefusedEdits(edit);
-      const isInConflict = !edit.isChosen && (refusedEdits.length > 0 || !edit.readToken);
-      const basedOn = isInConflict ? await this.#getTokenOfMerge(edit) : edit.readToken;
+      if (!edit.isChosen && (refusedEdits.length > 0 || !edit.readToken)) {
+        throw Object.assign(new Error("the field has an unresolved conflict"), { kind: "Conflict" });
+      }
       for (const refusedEdit of refusedEdits) await this.replica.discardWrite(refusedEdit.transactionId);
-      await this.replica.queue(FIELDS[name].write, [value, id], { basedOn, transactionId });
+      await this.replica.queue(FIELDS[name].write, [value, id], { basedOn: edit.readToken, transactionId });
       replaceUnsavedEdit(edit, null);
     } catch ({ kind, message }) {
       replaceUnsavedEdit(edit, { ...edit, error: kind ?? "Internal", message });
     }
-  }
-
-  /** Returns the token of the current value. Fails with `Conflict` unless `edit` contains that value. */
-  async #getTokenOfMerge(edit) {
-    const { value, readToken } = await this.readField(edit);
-    if (edit.value === value || (value && edit.value.includes(value))) return readToken;
-    throw Object.assign(new Error("the edit does not contain the current value"), { kind: "Conflict" });
   }
 
   async #listRefusedEdits(field) {

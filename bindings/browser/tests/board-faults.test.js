@@ -50,11 +50,11 @@ test("a card has the user's value after their change is undone, or the job is de
   await board.findControl("note", 2507).fill("half a sentence");
   runSql(board.volume, "DELETE FROM job WHERE id = 2507");
   await board.waitForText("#conflicts", "Job #2507 was deleted, so your note “half a sentence” was not saved.");
-  await board.page.getByText("Keep theirs").click();
+  await board.page.getByText("Discard my edit").click();
   await waitUntil(async () => (await board.page.locator("#conflicts li").count()) === 0);
 });
 
-test("a newer edit of a field replaces its conflict", OPTIONS, async (context) => {
+test("a newer edit of a field replaces the text of its conflict", OPTIONS, async (context) => {
   const board = await Board.open(context, "board-newer");
   await board.setOffline(true);
   await saveNote(board, "mine");
@@ -64,6 +64,9 @@ test("a newer edit of a field replaces its conflict", OPTIONS, async (context) =
   await board.waitForText("#conflicts", NOTE_CONFLICT);
   await board.waitForValue("note", 7, "mine");
   await saveNote(board, "theirs + mine");
+  await board.waitForText("#conflicts", "“theirs + mine”");
+  assert.deepEqual(board.readCommitted("note", 7), ["theirs"]);
+  await board.page.getByText("Keep mine").click();
   await waitForCommit(board, "note", "theirs + mine");
   await board.waitForMark(7, "");
   await waitUntil(async () => (await board.page.locator("#conflicts li").count()) === 0);
@@ -207,10 +210,11 @@ for (const isUndone of [false, true]) {
     if (isUndone) {
       board.dispatch("note = 'theirs'", 7);
       await board.waitForText("#conflicts", "“mine, extended”, but someone else set it to “theirs”");
-      await board.page.getByText("Keep mine").click();
     } else {
       await saveNote(board, "again; mine, extended");
+      await board.waitForText("#conflicts", "“again; mine, extended”");
     }
+    await board.page.getByText("Keep mine").click();
     await waitForCommit(board, "note", isUndone ? "mine, extended" : "again; mine, extended");
     await waitForCardCount(board, 0);
   });

@@ -7,9 +7,9 @@ const JOBS = readFileSync(new URL("../../conformance/jobs.sql", import.meta.url)
 
 export class Board {
   /** Opens the board on a new volume, and waits until it can load offline. `initScript` runs before the page's scripts. */
-  static async open(context, volume, initScript = undefined) {
+  static async open(context, volume, initScript = undefined, contextOptions = {}) {
     createVolume(volume, `\n${JOBS}`);
-    const browser = await Browser.start(context, volume);
+    const browser = await Browser.start(context, volume, contextOptions);
     const page = await browser.context.newPage();
     const board = Object.assign(new Board(), { browser, page, volume });
     if (initScript) await page.addInitScript(initScript);

@@ -86,9 +86,9 @@ test("conflicts are marked and described, fit a phone, and a double click resolv
   const cards = board.page.locator("#conflicts li");
   await waitUntil(async () => (await cards.count()) === 3);
   assert.deepEqual(await cards.locator("p").allTextContents(), [
-    "Job #7: you set the status to “done”, but someone else set it to “cancelled”.",
-    "Job #2507: you set the status to “done”, but someone else set it to “cancelled”.",
-    "Job #5007: you set the note to “<b>valve</b> replaced”, but someone else set it to “call first”.",
+    "Job #7: you set the status to “done”,\nbut someone else set it to “cancelled”.",
+    "Job #2507: you set the status to “done”,\nbut someone else set it to “cancelled”.",
+    "Job #5007: you set the note to “<b>valve</b> replaced”,\nbut someone else set it to “call first”.",
   ]);
   for (const id of [7, 2507, 5007]) await board.waitForMark(id, "conflict");
   await board.waitForMark(7507, "");
