@@ -97,6 +97,10 @@ impl Disk for CountingDisk {
         self.0.append_and_sync(segment, data).await
     }
 
+    async fn rewrite_tail(&self, segment: u64, offset: u64, data: Vec<u8>) -> io::Result<()> {
+        self.0.rewrite_tail(segment, offset, data).await
+    }
+
     async fn delete_segment(&self, segment: u64) -> io::Result<()> {
         self.0.delete_segment(segment).await
     }

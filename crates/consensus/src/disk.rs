@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use crate::sync_record::{SyncRecord, SyncRecordFile};
+use crate::{DiskPressure, DiskSpace};
 
 /// Numbered segments. The write-ahead log appends to one segment at a time.
 #[async_trait]
@@ -23,6 +24,15 @@ pub trait Disk: Send + Sync + 'static {
     /// Appends `data`, creating the segment if necessary, and returns once both are durable.
     /// After an error or a crash, any part of `data` may have been written.
     async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()>;
+
+    /// Writes `data` at `offset` of an existing segment, which then ends after it, and returns once
+    /// that is durable. It needs no free space if the segment already has those bytes.
+    async fn rewrite_tail(&self, segment: u64, offset: u64, data: Vec<u8>) -> io::Result<()>;
+
+    /// Returns the space after the last operation, if it is known. It performs no I/O.
+    fn get_space(&self) -> Option<DiskSpace> {
+        None
+    }
 
     /// Deletes a segment. The deletion need not be durable before the next segment is created.
     async fn delete_segment(&self, segment: u64) -> io::Result<()>;
@@ -64,6 +74,7 @@ struct Directory {
     handle: File,
     open_segment: Mutex<Option<OpenSegment>>,
     sync_record: Option<SyncRecordFile>,
+    space: Mutex<Option<DiskSpace>>,
 }
 
 impl FileDisk {
@@ -83,7 +94,8 @@ impl FileDisk {
             tracing::warn!(%error, "cannot keep a sync record, so each restart needs all voters");
         });
         let (open_segment, sync_record) = (Mutex::new(None), sync_record.ok());
-        Ok(Self(Arc::new(Directory { path, handle, open_segment, sync_record })))
+        let space = Mutex::new(DiskSpace::read_from(&handle));
+        Ok(Self(Arc::new(Directory { path, handle, open_segment, sync_record, space })))
     }
 
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
@@ -92,7 +104,13 @@ impl FileDisk {
         operation: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let directory = self.0.clone();
-        tokio::task::spawn_blocking(move || operation(&directory)).await?
+        tokio::task::spawn_blocking(move || {
+            let result = operation(&directory);
+            let space = DiskSpace::read_from(&directory.handle);
+            *directory.space.lock() = space;
+            result
+        })
+        .await?
     }
 }
 
@@ -129,7 +147,11 @@ impl Directory {
         };
         open.file.write_all_at(data, open.data_length)?;
         open.data_length += data.len() as u64;
-        if open.data_length > open.file_length && data.len() <= MAX_PADDED_APPEND_BYTES {
+        let pressure = self.space.lock().map(|it| it.compute_pressure(PADDING_BYTES as u64));
+        if open.data_length > open.file_length
+            && data.len() <= MAX_PADDED_APPEND_BYTES
+            && pressure != Some(DiskPressure::Critical)
+        {
             open.file.write_all_at(&vec![0; PADDING_BYTES], open.data_length)?;
             open.file_length = open.data_length + PADDING_BYTES as u64;
         }
@@ -158,6 +180,21 @@ impl Disk for FileDisk {
 
     async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()> {
         self.run_blocking(move |directory| directory.append_and_sync(segment, &data)).await
+    }
+
+    async fn rewrite_tail(&self, segment: u64, offset: u64, data: Vec<u8>) -> io::Result<()> {
+        self.run_blocking(move |directory| {
+            *directory.open_segment.lock() = None;
+            let file = File::options().write(true).open(directory.get_segment_path(segment))?;
+            file.set_len(offset + data.len() as u64)?;
+            file.write_all_at(&data, offset)?;
+            file.sync_all()
+        })
+        .await
+    }
+
+    fn get_space(&self) -> Option<DiskSpace> {
+        *self.0.space.lock()
     }
 
     async fn delete_segment(&self, segment: u64) -> io::Result<()> {

@@ -142,6 +142,12 @@ impl GroupHandle {
             && self.replica.settings.lock().seed_nodes.iter().ne([&self.host.node_id])
     }
 
+    /// On the leader, returns how close the disks of a quorum are to full. A node whose log cannot be
+    /// written stops, so the application must limit its proposals accordingly.
+    pub fn get_disk_pressure(&self) -> crate::DiskPressure {
+        self.replica.observations.lock().disk_pressure
+    }
+
     /// Returns the current status.
     pub fn get_status(&self) -> GroupStatus {
         self.replica.status.borrow().clone()

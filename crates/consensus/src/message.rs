@@ -3,13 +3,13 @@
 //! A batch is a version byte, the sender's id and the messages, with tagged fields. The response to a
 //! batch is a batch of replies. Any message may be lost, delayed or duplicated.
 
-use lazypage_format::{Input, append_value};
+use lazypage_format::{Input, Optional, append_value};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, LogId, Snapshot, Vote};
 use crate::incarnation::{Incarnation, Incarnations};
 use crate::report::Report;
-use crate::{Error, GroupId, NodeId};
+use crate::{DiskPressure, Error, GroupId, NodeId};
 
 const PROTOCOL_VERSION: u8 = 4;
 /// The size at which a batch stops taking log entries.
@@ -66,6 +66,8 @@ pub(crate) enum Reply {
     Appended {
         id: RequestId,
         synced_end: u64,
+        #[serde(with = "Optional::<2>")]
+        disk_pressure: DiskPressure,
     },
     /// The follower lacks the previous entry. No entry after `hint` can equal the leader's.
     Conflict {

@@ -371,11 +371,13 @@ impl RunningReplica {
 
     fn publish_status(&mut self, context: &Context) {
         let (followed, membership) = (self.raft.get_followed_leader(), self.raft.get_membership());
+        let disk_pressure = self.raft.compute_disk_pressure(context);
         {
             let observations = &mut *self.shared.observations.lock();
             let contact_time =
                 followed.map(|(_, time)| time).or(self.raft.is_leader().then_some(context.now));
             observations.last_contact_time = observations.last_contact_time.max(contact_time);
+            observations.disk_pressure = disk_pressure;
             observations.followers =
                 self.raft.is_leader().then(|| self.raft.iter_followers().collect());
         }

@@ -12,7 +12,7 @@ use crate::applied::{AppliedState, ErasedMachine};
 use crate::markers::Markers;
 use crate::proposal::ProposalQueue;
 use crate::raft::FollowerStatus;
-use crate::{GroupId, GroupStatus, HostConfig, NodeId};
+use crate::{DiskPressure, GroupId, GroupStatus, HostConfig, NodeId};
 
 /// What the application sets.
 #[derive(Default)]
@@ -33,6 +33,7 @@ pub(crate) struct Observations {
     pub last_contact_time: Option<Instant>,
     /// Present on the leader.
     pub followers: Option<Vec<FollowerStatus>>,
+    pub disk_pressure: DiskPressure,
 }
 
 pub(crate) struct SharedReplica {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use common::{CommandList, Fixture, GROUP_ID, wait_until};
 use futures::future::join_all;
 use lazypage_consensus::testing::TestCluster;
-use lazypage_consensus::{Error, Group, ProposeError};
+use lazypage_consensus::{DiskPressure, Error, Group, ProposeError};
 use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
@@ -241,4 +241,26 @@ async fn follower_that_is_briefly_behind_a_snapshot_does_not_load_it() {
     sleep(Duration::from_millis(1500)).await;
     fixture.cluster.heal_network();
     fixture.wait_for_commands(&[3], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_pressure_is_that_of_a_responding_majority() {
+    let fixture = Fixture::start(3).await;
+    let leader = &fixture.replicas[&1];
+    leader.propose(vec![0; 1 << 20].into()).await.unwrap();
+    let set_capacity =
+        |node_id, kib: u64| fixture.cluster.get_disk(node_id).set_capacity(Some(kib << 10));
+    for (node_id, kib, expected) in [
+        (2, 1100, DiskPressure::None),
+        (3, 1036, DiskPressure::Low),
+        (2, 1036, DiskPressure::Critical),
+        (3, 9000, DiskPressure::None),
+    ] {
+        set_capacity(node_id, kib);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(leader.get_disk_pressure(), expected, "{kib} KiB on node {node_id}");
+    }
+    fixture.cluster.isolate_node(3);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(leader.get_disk_pressure(), DiskPressure::Critical);
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lazypage_consensus::DiskPressure;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageDelta, PageIndex,
     PageSize, Result, SnapshotId, TransactionId, VolumeId,
@@ -184,6 +185,18 @@ impl Operation {
                 | Self::Volume(_, DeleteName(_))
                 | Self::Volume(_, TakeLease { .. } | ReleaseLeases(_) | RegisterDevice { .. })
         )
+    }
+
+    /// Returns the highest pressure on the log's disks at which a client may propose this operation.
+    pub fn get_max_disk_pressure(&self) -> DiskPressure {
+        use VolumeOperation::{AddChunk, AddValuePart, RegisterDevice, ReleaseLeases, TakeLease};
+        match self {
+            Self::Volume(_, AddChunk { .. } | AddValuePart { .. }) => DiskPressure::None,
+            // These are small, but arrive without limit.
+            Self::Volume(_, TakeLease { .. } | ReleaseLeases(_) | RegisterDevice { .. })
+            | Self::ReplayableLease(..) => DiskPressure::Low,
+            _ => DiskPressure::Critical,
+        }
     }
 }
 

@@ -6,7 +6,9 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use lazypage_consensus::{Group, GroupId, GroupOptions, GroupStatus, Host, ProposeError};
+use lazypage_consensus::{
+    DiskPressure, Group, GroupId, GroupOptions, GroupStatus, Host, ProposeError,
+};
 use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail, error};
 use lazypage_layers::{LayerError, LayerStore, ObjectId};
 use object_store::ObjectStore;
@@ -167,6 +169,7 @@ impl Shard {
     ) -> impl Future<Output = Response> + use<> {
         let proposal = self.get_serving_term().and_then(|term| {
             self.check_log_size()?;
+            self.check_disk_pressure(operation.get_max_disk_pressure())?;
             if !operation.changes_only_retention() {
                 self.check_second_voter()?;
             }
@@ -207,6 +210,18 @@ impl Shard {
     pub(crate) fn check_log_size(&self) -> Result<()> {
         let log_bytes = self.background.log_bytes.load(Ordering::Relaxed);
         self.check_backlog("log", log_bytes, self.config.max_backlog_bytes.saturating_mul(2))
+    }
+
+    /// Refuses a command if the pressure on the disks of the log exceeds `max_pressure`.
+    pub(crate) fn check_disk_pressure(&self, max_pressure: DiskPressure) -> Result<()> {
+        if self.group.get_disk_pressure() <= max_pressure {
+            return Ok(());
+        }
+        let message = format!(
+            "the disks under the log of shard {} are nearly full: enlarge them, or purge a volume",
+            self.id
+        );
+        Err(Error::overloaded(message, Duration::from_secs(1)))
     }
 
     pub(crate) fn check_backlog(&self, backlog: &str, byte_count: u64, limit: u64) -> Result<()> {

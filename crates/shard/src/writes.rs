@@ -1,5 +1,6 @@
 //! Proposing writes, and looking up their outcomes.
 
+use lazypage_consensus::DiskPressure;
 use lazypage_core::{
     Outcome, OutcomeRecord, Result, SnapshotId, VolumeId, bail,
     limits::{MAX_PAGE_COUNT, check_limit},
@@ -85,6 +86,7 @@ impl Shard {
         self.check_flushable(volume_id)?;
         self.check_backlog("unflushed tail", unflushed_bytes, self.config.max_backlog_bytes)?;
         self.check_log_size()?;
+        self.check_disk_pressure(DiskPressure::None)?;
         self.check_fence()?;
         self.check_second_voter()?;
 

@@ -125,7 +125,8 @@ impl Raft {
         if let Some((leader, _)) = self.get_followed_leader() {
             let id = RequestId { term: self.vote.term, serial: self.accepted.serial };
             let synced_end = self.accepted.synced_end;
-            context.send_message(leader, Reply::Appended { id, synced_end });
+            let disk_pressure = context.wal.get_disk_pressure();
+            context.send_message(leader, Reply::Appended { id, synced_end, disk_pressure });
             if let tick_count @ MIN_REPORTED_STALL_TICKS.. = context.count_stalled_ticks() {
                 context.send_message(leader, Reply::DiskStalled(tick_count));
             }

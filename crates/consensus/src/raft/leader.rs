@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 
 use super::progress::Progress;
 use super::state::{Leader, Raft, draw_election_delay};
-use crate::NodeId;
 use crate::context::Context;
 use crate::entry::{Entry, EntryPayload, LogId};
 use crate::message::{Request, RequestId};
 use crate::wal::GroupLog;
+use crate::{DiskPressure, NodeId};
 
 /// The number of ticks without a reply from a quorum after which a leader steps down.
 const QUORUM_TIMEOUT_TICKS: u32 = 8;
@@ -127,11 +127,13 @@ impl Raft {
         sender: NodeId,
         id: RequestId,
         synced_end: u64,
+        disk_pressure: DiskPressure,
     ) {
         let is_within_log = synced_end <= self.accepted.end;
         let Some(leader) = self.leader.as_mut().filter(|_| is_within_log) else { return };
         let Some(progress) = leader.admit_reply(self.vote.term, sender, id) else { return };
         progress.handle_acknowledgement(synced_end);
+        progress.disk_pressure = disk_pressure;
         if context.read_log(|log| progress.has_sendable_entries(log)) {
             context.request_append(sender);
         }
@@ -197,6 +199,27 @@ impl Raft {
             let is_counted = |node_id| leader.followers.get(&node_id).is_none_or(&predicate);
             self.membership.configuration.is_quorum(is_counted)
         })
+    }
+
+    /// Returns the lowest pressure that a quorum of responsive voters does not exceed. One full disk
+    /// of three therefore stops only its own node, as any other disk fault does.
+    pub fn compute_disk_pressure(&self, context: &Context) -> DiskPressure {
+        let Some(leader) = &self.leader else { return DiskPressure::None };
+        let own_pressure = context.wal.get_disk_pressure();
+        let reported = leader.followers.values().map(|progress| progress.disk_pressure);
+        let max_pressure = reported.fold(own_pressure, Ord::max);
+        let is_quorum_within = |limit: &DiskPressure| {
+            self.membership.configuration.is_quorum(|node_id| {
+                match leader.followers.get(&node_id) {
+                    Some(it) => {
+                        it.silent_ticks < QUORUM_TIMEOUT_TICKS && it.disk_pressure <= *limit
+                    }
+                    None => own_pressure <= *limit,
+                }
+            })
+        };
+        let limits = [DiskPressure::None, DiskPressure::Low].into_iter();
+        limits.filter(|limit| *limit < max_pressure).find(is_quorum_within).unwrap_or(max_pressure)
     }
 
     /// Sends a heartbeat to each voter, and returns the serial to pass to `is_read_confirmed`.

@@ -49,8 +49,8 @@ impl Raft {
         reply: Reply,
     ) -> Result<(), Error> {
         match reply {
-            Reply::Appended { id, synced_end } => {
-                self.handle_acknowledgement(context, sender, id, synced_end);
+            Reply::Appended { id, synced_end, disk_pressure } => {
+                self.handle_acknowledgement(context, sender, id, synced_end, disk_pressure);
             }
             Reply::DiskStalled(tick_count) => self.handle_follower_stall(sender, tick_count),
             Reply::Conflict { id, hint } => self.handle_conflict(context, sender, id, hint),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::DiskPressure;
 use crate::entry::{Entry, LogId};
 use crate::message::{Append, Request, RequestId};
 use crate::wal::GroupLog;
@@ -39,6 +40,8 @@ pub(super) struct Progress {
     pub remaining_warm_up_ticks: u32,
     /// For how long the follower's disk had stalled at its last reply.
     pub stalled_ticks: u32,
+    /// That of the follower's disk at its last acknowledgement.
+    pub disk_pressure: DiskPressure,
     pub is_heartbeat_due: bool,
     sent_committed_end: u64,
 }

@@ -64,7 +64,12 @@ async fn majority_does_not_commit_an_entry_of_an_earlier_term() {
     run_leader(|raft, context| {
         let id = send_append(raft, context, 2);
         for (synced_end, expected_end) in [(2, 0), (4, 0), (3, 3)] {
-            raft.handle_reply(context, 2, Reply::Appended { id, synced_end }).unwrap();
+            raft.handle_reply(
+                context,
+                2,
+                Reply::Appended { id, synced_end, disk_pressure: Default::default() },
+            )
+            .unwrap();
             assert_eq!(raft.get_committed_end(), expected_end);
         }
     })
@@ -76,12 +81,27 @@ async fn acknowledgement_is_either_reported_or_ignored() {
     run_leader(|raft, context| {
         let id = send_append(raft, context, 2);
         assert_eq!(raft.fence_follower(context, 3), None);
-        raft.handle_reply(context, 2, Reply::Appended { id, synced_end: 3 }).unwrap();
+        raft.handle_reply(
+            context,
+            2,
+            Reply::Appended { id, synced_end: 3, disk_pressure: Default::default() },
+        )
+        .unwrap();
         let log_ids = [(); 2].map(|()| raft.append_entry(context, EntryPayload::Blank));
         let id = send_append(raft, context, 2);
-        raft.handle_reply(context, 2, Reply::Appended { id, synced_end: 4 }).unwrap();
+        raft.handle_reply(
+            context,
+            2,
+            Reply::Appended { id, synced_end: 4, disk_pressure: Default::default() },
+        )
+        .unwrap();
         assert_eq!(raft.fence_follower(context, 2), Some(log_ids[0]));
-        raft.handle_reply(context, 2, Reply::Appended { id, synced_end: 5 }).unwrap();
+        raft.handle_reply(
+            context,
+            2,
+            Reply::Appended { id, synced_end: 5, disk_pressure: Default::default() },
+        )
+        .unwrap();
         sync_log(raft, context);
         assert_eq!(raft.get_committed_end(), 4);
     })
@@ -95,7 +115,12 @@ async fn read_is_confirmed_only_by_a_reply_to_a_later_request() {
         let serial = raft.start_read(context).unwrap();
         let later_id = send_append(raft, context, 2);
         for (id, is_confirmed) in [(earlier_id, false), (later_id, true)] {
-            raft.handle_reply(context, 2, Reply::Appended { id, synced_end: 3 }).unwrap();
+            raft.handle_reply(
+                context,
+                2,
+                Reply::Appended { id, synced_end: 3, disk_pressure: Default::default() },
+            )
+            .unwrap();
             assert_eq!(raft.is_read_confirmed(serial), is_confirmed);
         }
     })

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Disk, SyncRecord};
+use crate::{Disk, DiskSpace, SyncRecord};
 
 /// The durable content of a [`MemoryDisk`], by segment number.
 pub type DiskImage = BTreeMap<u64, Vec<u8>>;
@@ -24,7 +24,16 @@ struct State {
     generation: u64,
     max_sync_delay: Duration,
     is_failing: bool,
+    capacity_bytes: Option<u64>,
     rng: StdRng,
+}
+
+impl State {
+    fn get_space(&self) -> Option<DiskSpace> {
+        let total_bytes = self.capacity_bytes?;
+        let used_bytes = self.segments.values().map(|data| data.len() as u64).sum();
+        Some(DiskSpace { available_bytes: total_bytes.saturating_sub(used_bytes), total_bytes })
+    }
 }
 
 /// A disk in memory. Clones share it.
@@ -41,6 +50,7 @@ impl MemoryDisk {
             generation: 0,
             max_sync_delay: Duration::ZERO,
             is_failing: false,
+            capacity_bytes: None,
             rng: StdRng::seed_from_u64(seed),
         })))
     }
@@ -86,6 +96,11 @@ impl MemoryDisk {
         self.0.lock().is_failing = is_failing;
     }
 
+    /// Makes an append fail if the segments would then exceed `capacity_bytes`.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
     /// Copies the durable content.
     pub fn get_image(&self) -> DiskImage {
         self.0.lock().segments.clone()
@@ -125,8 +140,13 @@ impl Disk for Handle {
 
     async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()> {
         let (delay, is_failing) = self.with_state(|state| {
+            let is_full =
+                state.get_space().is_some_and(|it| it.available_bytes < data.len() as u64);
             state.unsynced = Some((segment, data));
-            Some((state.rng.random_range(Duration::ZERO..=state.max_sync_delay), state.is_failing))
+            Some((
+                state.rng.random_range(Duration::ZERO..=state.max_sync_delay),
+                state.is_failing || is_full,
+            ))
         })?;
         if is_failing {
             return Err(io::ErrorKind::StorageFull.into());
@@ -139,6 +159,17 @@ impl Disk for Handle {
             state.segments.entry(segment).or_default().extend(data);
             Some(())
         })
+    }
+
+    async fn rewrite_tail(&self, segment: u64, offset: u64, data: Vec<u8>) -> io::Result<()> {
+        self.with_state(|state| {
+            state.segments.get_mut(&segment)?.splice(offset as usize.., data);
+            Some(())
+        })
+    }
+
+    fn get_space(&self) -> Option<DiskSpace> {
+        self.disk.0.lock().get_space()
     }
 
     async fn delete_segment(&self, segment: u64) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! it was written. A payload is a sequence of [`Item`]s.
 
 use std::io;
+use std::ops::Range;
 
 use lazypage_format::legacy::{Layout, server::LOG_ITEM};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub(super) struct DecodedSegment {
     pub end: SegmentEnd,
     /// The sync record after each valid frame.
     pub sync_records: Vec<SyncRecord>,
+    /// The byte range of the last valid frame.
+    pub last_frame: Range<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +84,7 @@ fn parse_frame(data: &[u8], segment: u64, offset: usize) -> Option<(u32, &[u8])>
 /// Decodes a segment. Only an intact frame that this version cannot read is an error.
 pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSegment> {
     let mut items = Vec::new();
-    let mut offset = 0;
+    let (mut offset, mut last_offset) = (0, 0);
     let mut sync_records = Vec::<SyncRecord>::new();
     while let Some((version, mut payload)) = parse_frame(data, segment, offset) {
         if !(1..=FORMAT_VERSION).contains(&version) {
@@ -92,6 +95,7 @@ pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSeg
         let previous_record = sync_records.last().copied().unwrap_or_default();
         sync_records
             .push(previous_record.add_frame(segment, &data[offset..][..FRAME_HEADER_BYTES]));
+        last_offset = offset;
         offset += FRAME_HEADER_BYTES + payload.len();
         while !payload.is_empty() {
             let item = Layout::from_version(version).take_value(&LOG_ITEM, &mut payload).map_err(
@@ -109,5 +113,5 @@ pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSeg
     } else {
         SegmentEnd::Torn
     };
-    Ok(DecodedSegment { items, end, sync_records })
+    Ok(DecodedSegment { items, end, sync_records, last_frame: last_offset..offset })
 }

@@ -7,7 +7,8 @@
 //! - A segment's first frame repeats the hard state of every group, so an older segment is needed
 //!   only for its live entries.
 //! - Opening copies the live state to a new segment, which drops a torn tail and makes durable
-//!   whatever a crashed process left in the page cache.
+//!   whatever a crashed process left in the page cache. If the disk lacks the space for that copy,
+//!   opening rewrites the last frame in place, and keeps the segments.
 
 mod format;
 mod group_log;
@@ -27,7 +28,10 @@ use tokio::time::Instant;
 use format::{FRAME_HEADER_BYTES, Item};
 pub(crate) use group_log::{GroupLog, HardState, LogBound, Record};
 
-use crate::{Disk, GroupId, NodeId, SyncRecord, SyncStatistics};
+use crate::{Disk, DiskPressure, DiskSpace, GroupId, NodeId, SyncRecord, SyncStatistics};
+
+/// On a nearly full disk, a segment starts early if that frees this fraction of `segment_bytes`.
+const MIN_RECLAIMED_DIVISOR: u64 = 32;
 
 /// How far the log is durable. Writes are numbered from 1.
 #[derive(Default)]
@@ -65,6 +69,12 @@ struct State {
     /// The size of the current segment, queued frames included.
     offset: u64,
     rotation_offset: u64,
+    /// The size of each needed segment before the current one.
+    segment_sizes: BTreeMap<u64, u64>,
+    /// The size of the current segment's first frame, without the copied entries.
+    hard_state_bytes: u64,
+    /// The pressure after the last fsync, with the frames that were queued then.
+    disk_pressure: DiskPressure,
     /// Bounded by the groups' limits on pending proposals and unanswered append requests.
     queue: VecDeque<Frame>,
     written_sequence: u64,
@@ -118,15 +128,52 @@ impl State {
         selected.map(|(.., group_id)| group_id).collect()
     }
 
-    /// Starts the next segment, with a copy of the entries of `copied_groups`.
-    fn start_segment(&mut self, copied_groups: &[GroupId]) {
-        self.segment += 1;
-        self.offset = 0;
-        let first_segment = (self.groups.iter())
+    /// Returns the oldest segment that a next segment with a copy of `copied_groups` needs.
+    fn find_first_segment(&self, copied_groups: &[GroupId]) -> u64 {
+        (self.groups.iter())
             .filter(|(group_id, _)| !copied_groups.contains(group_id))
             .filter_map(|(_, log)| log.get_oldest_segment())
             .min()
-            .unwrap_or(self.segment);
+            .unwrap_or(self.segment + 1)
+    }
+
+    /// Records the disk's `space`. If it is nearly full, starts a segment early to delete purged entries.
+    fn handle_space(&mut self, space: DiskSpace) {
+        let queued_bytes = self.queue.iter().map(|frame| frame.data.len() as u64).sum();
+        self.disk_pressure = space.compute_pressure(queued_bytes);
+        if self.disk_pressure == DiskPressure::None {
+            return;
+        }
+        let budget_bytes =
+            self.segment_bytes.min(space.available_bytes.saturating_sub(queued_bytes)) / 2;
+        let mut sizes = Vec::from_iter(
+            self.groups.iter().map(|(group_id, log)| (log.get_entry_bytes() as u64, *group_id)),
+        );
+        sizes.sort_unstable();
+        let (mut copied_groups, mut copied_bytes) = (Vec::new(), 0);
+        for (entry_bytes, group_id) in sizes {
+            if copied_bytes + entry_bytes <= budget_bytes {
+                copied_groups.push(group_id);
+                copied_bytes += entry_bytes;
+            }
+        }
+        let first_segment = self.find_first_segment(&copied_groups);
+        let freed_bytes: u64 = (self.segment_sizes.iter().chain([(&self.segment, &self.offset)]))
+            .filter_map(|(segment, size)| (*segment < first_segment).then_some(size))
+            .sum();
+        let written_bytes = copied_bytes + self.hard_state_bytes;
+        if freed_bytes > 2 * written_bytes + self.segment_bytes / MIN_RECLAIMED_DIVISOR {
+            self.start_segment(&copied_groups);
+        }
+    }
+
+    /// Starts the next segment, with a copy of the entries of `copied_groups`.
+    fn start_segment(&mut self, copied_groups: &[GroupId]) {
+        let first_segment = self.find_first_segment(copied_groups);
+        self.segment_sizes.insert(self.segment, self.offset);
+        self.segment_sizes = self.segment_sizes.split_off(&first_segment);
+        self.segment += 1;
+        self.offset = 0;
         let mut items = vec![Item::Header { node_id: self.node_id, first_segment }];
         items.extend(self.cluster_id.map(Item::ClusterId));
         for (&group_id, log) in &self.groups {
@@ -142,7 +189,13 @@ impl State {
                 items.push(Item::Record(group_id, Record::ForkPoints(log.fork_points.clone())));
             }
         }
-        items.into_iter().for_each(|item| self.write_item(item));
+        self.hard_state_bytes = 0;
+        for item in items {
+            let (start_offset, is_copy) =
+                (self.offset, matches!(item, Item::Record(_, Record::Append(_))));
+            self.write_item(item);
+            self.hard_state_bytes += if is_copy { 0 } else { self.offset - start_offset };
+        }
         let obsolete_segments = (self.first_segment..first_segment).collect();
         self.get_open_frame().obsolete_segments = obsolete_segments;
         self.first_segment = first_segment;
@@ -166,9 +219,19 @@ impl Wal {
         disk: Arc<dyn Disk>,
         segment_bytes: u64,
     ) -> io::Result<Self> {
-        let replay = replay::replay_disk(&*disk, node_id).await?;
+        let mut replay = replay::replay_disk(&*disk, node_id).await?;
+        let live_bytes: usize = replay.groups.values().map(GroupLog::get_entry_bytes).sum();
+        let lacks_space = (disk.get_space())
+            .is_some_and(|space| space.compute_pressure(live_bytes as u64) != DiskPressure::None);
+        let mut copied_groups: Vec<_> = replay.groups.keys().copied().collect();
+        if lacks_space && !replay.is_corrupt {
+            replay.seal_segments(&*disk).await?;
+            copied_groups.clear();
+        }
         let last_segment = replay.segments.last().copied().unwrap_or(0);
-        let group_ids: Vec<_> = replay.groups.keys().copied().collect();
+        let segment_sizes = BTreeMap::from_iter(
+            replay.last_frames.iter().map(|(segment, frame)| (*segment, frame.end as u64)),
+        );
         let mut state = State {
             node_id,
             cluster_id: replay.cluster_id,
@@ -176,15 +239,18 @@ impl Wal {
             groups: replay.groups,
             first_segment: last_segment + 1,
             segment: last_segment,
-            offset: 0,
+            offset: segment_sizes.get(&last_segment).copied().unwrap_or(0),
             rotation_offset: 0,
+            segment_sizes,
+            hard_state_bytes: 0,
+            disk_pressure: DiskPressure::None,
             queue: VecDeque::new(),
             written_sequence: 0,
             is_delayed: false,
             write_start_time: None,
             statistics: SyncStatistics::default(),
         };
-        state.start_segment(&group_ids);
+        state.start_segment(&copied_groups);
         let mut initial_sync_record = SyncRecord::default();
         for mut frame in std::mem::take(&mut state.queue) {
             if let Err(error) = write_frame(&*disk, &mut frame, &mut initial_sync_record).await {
@@ -196,12 +262,14 @@ impl Wal {
         if replay.is_corrupt {
             tracing::error!(node_id, "the write-ahead log is corrupt; refetching it from peers");
         }
-        for segment in replay.segments {
+        for segment in replay.segments.into_iter().filter(|it| *it < state.first_segment) {
             match replay.is_corrupt {
                 true => disk.quarantine_segment(segment).await?,
                 false => disk.delete_segment(segment).await?,
             }
         }
+        state.disk_pressure =
+            disk.get_space().map(|space| space.compute_pressure(0)).unwrap_or_default();
         let sync_state = watch::Sender::default();
         let (state, frame_queued) = (Mutex::new(state), Notify::new());
         Ok(Self { state, disk, initial_sync_record, frame_queued, sync_state })
@@ -258,6 +326,10 @@ impl Wal {
         self.state.lock().write_start_time.map(|time| time.elapsed()).unwrap_or_default()
     }
 
+    pub fn get_disk_pressure(&self) -> DiskPressure {
+        self.state.lock().disk_pressure
+    }
+
     /// Sets whether the next fsync waits for further records.
     pub fn set_delayed(&self, is_delayed: bool) {
         if std::mem::replace(&mut self.state.lock().is_delayed, is_delayed) && !is_delayed {
@@ -299,6 +371,9 @@ impl Wal {
         let start_time = state.write_start_time.take();
         state.statistics.sync_time += start_time.map(|time| time.elapsed()).unwrap_or_default();
         state.statistics.sync_count += 1;
+        if let Some(space) = self.disk.get_space() {
+            state.handle_space(space);
+        }
         drop(state);
         self.sync_state.send_modify(|state| {
             assert!(state.synced_sequence <= sequence, "frames become durable in order");

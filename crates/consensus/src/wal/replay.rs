@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use super::format::{DecodedSegment, Item, SegmentEnd, decode_segment};
 use super::group_log::GroupLog;
@@ -16,6 +17,8 @@ pub(super) struct Replay {
     pub groups: BTreeMap<GroupId, GroupLog>,
     /// The segments on the disk, in ascending order.
     pub segments: Vec<u64>,
+    /// The byte range of the last valid frame of each replayed segment.
+    pub last_frames: BTreeMap<u64, Range<usize>>,
     pub cluster_id: Option<[u8; 16]>,
     pub is_corrupt: bool,
 }
@@ -54,6 +57,7 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
             SegmentEnd::Torn => is_last,
             SegmentEnd::Corrupt => false,
         };
+        replay.last_frames.insert(segment, decoded.last_frame);
         sync_records.extend(decoded.sync_records);
         for item in decoded.items {
             match item {
@@ -84,6 +88,22 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
         }
     }
     Ok(replay)
+}
+
+impl Replay {
+    /// Makes the replayed segments of an intact log durable, and removes all that follows their last
+    /// valid frame, so that a new segment can continue them.
+    pub async fn seal_segments(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let Some((&last_segment, frame)) = self.last_frames.last_key_value() else { return Ok(()) };
+        while let Some(segment) = self.segments.pop_if(|segment| *segment > last_segment) {
+            disk.delete_segment(segment).await?;
+        }
+        // Only the last frame can be unsynced. After a failed fsync its pages count as clean, so a
+        // further fsync alone would not write them.
+        let data = disk.read_segment(last_segment).await?;
+        let data = data.get(frame.clone()).ok_or(io::ErrorKind::UnexpectedEof)?;
+        disk.rewrite_tail(last_segment, frame.start as u64, data.to_vec()).await
+    }
 }
 
 async fn read_segment(disk: &dyn Disk, segment: u64) -> io::Result<DecodedSegment> {

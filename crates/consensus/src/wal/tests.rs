@@ -44,10 +44,6 @@ fn build_append(index: u64, size: usize) -> Record {
     }])
 }
 
-fn build_trusted_state() -> Record {
-    Record::State(Box::new(HardState { is_trusted: true, ..Default::default() }))
-}
-
 /// Applies each (group, kind, value) as a valid record, and returns the content after each.
 async fn write_operations(wal: &Wal, operations: Vec<(GroupId, u8, u8)>) -> Vec<Content> {
     let mut history = vec![read_content(wal)];
@@ -57,7 +53,10 @@ async fn write_operations(wal: &Wal, operations: Vec<(GroupId, u8, u8)>) -> Vec<
         let last_log_id = wal.read_group(group_id, GroupLog::get_last_log_id);
         let selected = entries.get(value as usize % entries.len().max(1));
         let record = match (kind, selected) {
-            (u8::MAX, _) => build_trusted_state(),
+            (u8::MAX, _) => {
+                let state = wal.read_group(group_id, |log| log.state.clone());
+                Record::State(Box::new(HardState { is_trusted: true, ..state }))
+            }
             (0, _) => Record::Vote(Vote::new(value.into(), 1)),
             (1, Some(entry)) => Record::TruncateFrom(entry.log_id.index),
             (2, Some(entry)) => Record::Purge(entry.log_id),
@@ -101,6 +100,30 @@ proptest! {
     }
 
     #[test]
+    fn full_disk_opens_without_a_copy(rounds in vec((generate_operations(), 0..90usize), 1..4)) {
+        run_async(async {
+            let disk = MemoryDisk::new(0);
+            for (operations, torn_bytes) in rounds {
+                disk.set_capacity(None);
+                let wal = open_wal(disk.open_handle()).await;
+                let history = write_operations(&wal, operations).await;
+                let mut image = disk.get_image();
+                // A crash tears either a further frame, or the first frame of a further segment.
+                let segment = image.last_key_value().unwrap().0 + torn_bytes as u64 % 2;
+                image.entry(segment).or_default().extend(vec![7; torn_bytes]);
+                // An obsolete segment makes the disk large enough for its limits to exceed a header.
+                image.insert(0, vec![0; 8000]);
+                let used_bytes: usize = image.values().map(Vec::len).sum();
+                disk.set_image(image);
+                disk.set_capacity(Some(used_bytes as u64 + 300));
+                let wal = Wal::open(1, disk.open_handle(), SEGMENT_BYTES).await.unwrap();
+                assert_eq!(Some(&read_content(&wal)), history.last());
+                assert_eq!(Some(&read_image(disk.get_image()).await), history.last());
+            }
+        });
+    }
+
+    #[test]
     fn flipped_bit_gives_an_earlier_state_or_an_untrusted_log(
         operations in generate_operations(), segment: Index, offset: Index, bit in 0..8u8,
     ) {
@@ -133,6 +156,23 @@ async fn idle_group_does_not_prevent_reclamation() {
         wal.flush().await.unwrap();
         assert!(disk.get_image().len() <= 7);
     }
+    assert_eq!(read_image(disk.get_image()).await, read_content(&wal));
+}
+
+#[tokio::test]
+async fn nearly_full_disk_deletes_purged_entries_early() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(Some(8000));
+    let wal = Arc::new(Wal::open(1, disk.open_handle(), 20_000).await.unwrap());
+    let writer = wal.clone();
+    tokio::spawn(async move { writer.run_writer().await });
+    wal.write_records(0, [build_append(0, 10)]);
+    for index in 0..1000 {
+        wal.write_records(1, [build_append(index, 200), Record::Purge(LogId::new(1, index))]);
+        wal.flush().await.unwrap();
+        tokio::task::yield_now().await;
+    }
+    assert!(wal.get_statistics().sync_count < 1100);
     assert_eq!(read_image(disk.get_image()).await, read_content(&wal));
 }
 

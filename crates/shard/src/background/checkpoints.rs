@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use lazypage_consensus::DiskPressure;
 use lazypage_core::{Result, error};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -10,6 +11,8 @@ use crate::{Shard, command::Operation, machine::CheckpointSummary, shard::conver
 
 /// A checkpoint that the log's size calls for is at most this fraction of that size.
 const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
+/// Replaces `checkpoint_log_bytes` while the log's disks are nearly full.
+const LOW_SPACE_LOG_BYTES: u64 = 256 << 10;
 /// The limit on the mean rate of timed checkpoints that are less than `checkpoint_interval` apart.
 const TIMED_BYTES_PER_SECOND: f64 = 128.0 * 1024.0;
 /// Without budget, a timed checkpoint holds smaller tails than this itself, and saves the flush's put.
@@ -37,7 +40,7 @@ impl Shard {
         let mut tracker = ChangeTracker::default();
         let periods = StaggeredPeriods::new(self.id, Instant::now(), config.checkpoint_interval);
         let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
-        let mut swept_count = None;
+        let (mut swept_count, mut stored_count) = (None, 0);
         loop {
             sleep(self.get_poll_interval()).await;
             // A failed upload changes no state, but raises the watermark and leaves garbage.
@@ -46,7 +49,12 @@ impl Shard {
             tracker
                 .observe_count(self.lock_state().change_counts.commands + watermark.sequence, now);
 
-            let log_limit = (config.checkpoint_log_bytes)
+            let lacks_space = self.group.get_disk_pressure() != DiskPressure::None;
+            let min_log_bytes = match lacks_space {
+                false => config.checkpoint_log_bytes,
+                true => config.checkpoint_log_bytes.min(LOW_SPACE_LOG_BYTES),
+            };
+            let log_limit = min_log_bytes
                 .max(previous_bytes * LOG_TO_CHECKPOINT_RATIO)
                 .min(config.max_backlog_bytes);
             let min_interval =
@@ -62,7 +70,14 @@ impl Shard {
                 );
             // The first interval began under an earlier leader.
             let is_overdue = previous_bytes == 0 && self.read_clock(term) >= first_deadline_ms;
-            if is_timed || is_overdue || self.group.get_metrics().log_bytes >= log_limit {
+            // The objects of a purge or a compaction are deleted only after a checkpoint.
+            let frees_space =
+                lacks_space && self.lock_state().change_counts.storage != stored_count;
+            if is_timed
+                || is_overdue
+                || frees_space
+                || self.group.get_metrics().log_bytes >= log_limit
+            {
                 let tail_bytes = self.lock_state().get_unflushed_bytes();
                 let flushes = !(1..MAX_CHECKPOINT_TAIL_BYTES).contains(&tail_bytes)
                     || self.try_spend_budget(1);
@@ -83,6 +98,7 @@ impl Shard {
                 {
                     (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);
                     tracker.clear_pending();
+                    stored_count = storage_count.unwrap_or_default();
                 }
             }
         }

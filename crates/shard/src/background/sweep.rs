@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
+use lazypage_consensus::DiskPressure;
 use lazypage_core::Result;
 use lazypage_layers::ObjectId;
 use object_store::{ObjectMeta, ObjectStore, path::Path};
@@ -121,11 +122,12 @@ impl Shard {
         counters.checkpoint_bytes + counters.compacted_bytes
     }
 
-    /// Waits for budget, for enough garbage or for the longest delay. Later checkpoints share the sweep.
+    /// Waits for budget, enough garbage, nearly full disks or the longest delay. Later checkpoints share the sweep.
     async fn wait_until_sweep_is_due(&self, swept_bytes: u64) {
         let start_time = Instant::now();
         while start_time.elapsed() < self.get_max_sweep_delay()
             && self.count_replacing_bytes() - swept_bytes < SWEPT_GARBAGE_BYTES
+            && self.group.get_disk_pressure() == DiskPressure::None
             && !self.try_spend_budget(SWEEP_REQUEST_COUNT)
         {
             sleep(self.config.idle_delay).await;

@@ -6,6 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream};
+use lazypage_consensus::DiskPressure;
 use lazypage_core::{PageSet, Result, VolumeId, wire::WriteRef};
 use tokio::time::sleep;
 
@@ -44,7 +45,10 @@ impl Shard {
         loop {
             sleep(REPORT_INTERVAL).await;
             let pages = self.take_hot_pages();
-            if !pages.is_empty() && self.check_log_size().is_ok() {
+            if !pages.is_empty()
+                && self.check_log_size().is_ok()
+                && self.check_disk_pressure(DiskPressure::None).is_ok()
+            {
                 // The next report replaces a lost one.
                 _ = self.propose_in_term(term, Operation::ReportHotPages(pages)).await;
             }

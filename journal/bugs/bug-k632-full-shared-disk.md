@@ -1,0 +1,36 @@
+# K632: a full disk in the default layout stops all nodes, and none starts again
+
+Status: fixed. A disk that another program fills completely still stops its node
+
+**Found by** an independent test of replication and machine procedures, in 3 of 3 runs.
+
+**Effect.** A node and its store share `data_dir`, and three stores fill together. All logs then got ENOSPC, and all nodes exited.
+None started again. Reads, syncs and the purge that would free space were unavailable until the disks were enlarged.
+
+**Cause.** Three things combined.
+
+1. The store reserves at most 64 MiB, but each shard's log grows to 256 MiB while flushes fail. No admission check read the free space.
+2. A segment was deleted only after 32 MiB of further records, so a checkpoint did not free the log's space.
+3. A start copied the live log to a new segment.
+
+**Fix.**
+
+1. The log reads the free space after each fsync, and a follower reports its `DiskPressure` in an optional field of `Appended`.
+   The leader takes the level that a majority of responding voters does not exceed. At `Low` it refuses writes, and at `Critical` also leases.
+   The store's reserve lies between both levels, so the backlog can still be flushed when writes are first refused.
+2. Under pressure, a checkpoint is due after 256 KiB of log, and a segment ends as soon as that frees twice what the next must copy.
+3. If a copy would cause pressure, a start keeps the segments. It drops the torn tail, rewrites the last frame in place, and adds only a header.
+
+**Rejected.**
+
+- The report proposed to keep as much space free as the live log has. With 24 shards that is up to 12 GiB, and the start in place needs none.
+- Only the leader's own disk: two smaller followers would fill and halt the shard.
+- Any voter's disk: one full disk would stop all writes of a cluster that can continue without that node.
+- Always starting in place. A corrupt log needs the copy anyway, and the copy also moves old formats to the current one.
+
+**Cost.** One `fstatvfs` for each fsync. The last 512 MiB of a disk, or the last eighth of a small one, take no commits. No stored format changes.
+
+**Remains.** A node whose disk fills alone, or is filled by another program, stops. It needs a few KiB to start. A preallocated file that the log releases would cover that.
+
+**Tests.** `storage/full_shared_disk_stops_all_nodes`; `full_disk_opens_without_a_copy` (generated) and `nearly_full_disk_deletes_purged_entries_early` in
+`crates/consensus/src/wal/tests.rs`; `disk_pressure_is_that_of_a_responding_majority` in `crates/consensus/tests/replication.rs`.
