@@ -18,7 +18,7 @@ None started again. Reads, syncs and the purge that would free space were unavai
 1. The log reads the free space after each fsync, and a follower reports its `DiskPressure` in an optional field of `Appended`.
    The leader takes the level that a majority of responding voters does not exceed. At `Low` it refuses writes, and at `Critical` also leases.
    The store's reserve lies between both levels, so the backlog can still be flushed when writes are first refused.
-2. Under pressure, a checkpoint is due after 256 KiB of log, and a segment ends as soon as that frees twice what the next must copy.
+2. Under pressure, a checkpoint is due after 256 KiB of log or any purge, and a segment ends as soon as that frees twice what the next must copy.
 3. If a copy would cause pressure, a start keeps the segments. It drops the torn tail, rewrites the last frame in place, and adds only a header.
 
 **Rejected.**
@@ -27,6 +27,9 @@ None started again. Reads, syncs and the purge that would free space were unavai
 - Only the leader's own disk: two smaller followers would fill and halt the shard.
 - Any voter's disk: one full disk would stop all writes of a cluster that can continue without that node.
 - Always starting in place. A corrupt log needs the copy anyway, and the copy also moves old formats to the current one.
+
+**A wrong guess.** The first build started no checkpoint for a purge. Its space was freed after about 12 s in two runs, above the case's 10 s.
+With that checkpoint, commits continued within the first attempt or a few seconds in 20 of 20 runs.
 
 **Cost.** One `fstatvfs` for each fsync. The last 512 MiB of a disk, or the last eighth of a small one, take no commits. No stored format changes.
 
