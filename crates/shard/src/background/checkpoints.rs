@@ -82,15 +82,15 @@ impl Shard {
                 let flushes = !(1..MAX_CHECKPOINT_TAIL_BYTES).contains(&tail_bytes)
                     || self.try_spend_budget(1);
                 let result = self.store_checkpoint(flushes).await;
-                let storage_count = Some(self.lock_state().change_counts.storage);
-                let is_sweep_due = result.is_err() && swept_count != storage_count;
+                let storage_count = self.lock_state().change_counts.storage;
+                let is_sweep_due = result.is_err() && swept_count != Some(storage_count);
                 let sweep = async {
                     // The failed checkpoint is the fault to report.
                     if is_sweep_due
                         && let Ok(Ok(())) =
                             timeout(PURGE_SWEEP_TIMEOUT, self.sweep_purged_volumes(term)).await
                     {
-                        swept_count = storage_count;
+                        swept_count = Some(storage_count);
                     }
                 };
                 if let (Some(checkpoint), ()) =
@@ -98,7 +98,7 @@ impl Shard {
                 {
                     (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);
                     tracker.clear_pending();
-                    stored_count = storage_count.unwrap_or_default();
+                    stored_count = storage_count;
                 }
             }
         }
