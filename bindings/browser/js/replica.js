@@ -64,12 +64,13 @@ class Replica extends EventTarget {
 
   /**
    * Tells the owner that the application receives `refusals`, which until then block the writes that are built on them.
+   * With `wasReset`, it also receives the report of a reset, which later reports then do not repeat.
    * The application's calls follow this one. It is not awaited, since the tab could close during that wait.
    */
-  #markRefusalsReported(refusals) {
+  #markRefusalsReported(refusals, wasReset = false) {
     const transactionIds = refusals.flatMap(({ transactionId, blockedIds = [] }) => [transactionId, ...blockedIds]);
-    if (transactionIds.length === 0) return;
-    const reply = this.#call({ method: "markRefusalsReported", transactionIds })
+    if (transactionIds.length === 0 && !wasReset) return;
+    const reply = this.#call({ method: "markRefusalsReported", transactionIds, ...(wasReset && { wasReset }) })
       .catch(() => {})
       .then(() => {
         if (this.#pendingReport === reply) this.#pendingReport = undefined;
@@ -85,7 +86,7 @@ class Replica extends EventTarget {
   async sync(options = {}) {
     checkOptions(options, ["prefetch"]);
     const report = await this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
-    this.#markRefusalsReported(report.conflicts);
+    this.#markRefusalsReported(report.conflicts, report.wasReset);
     return report;
   }
 

@@ -77,9 +77,12 @@ enum Call {
     },
     WaitForEvents,
     CloseEvents,
-    /// A tab passes these refusals to the application. A reply alone may find its tab closed.
+    /// A tab passes these refusals, and with `was_reset` a reset, to the application. A reply alone
+    /// may find its tab closed.
     MarkRefusalsReported {
         transaction_ids: Vec<String>,
+        #[serde(default)]
+        was_reset: bool,
     },
     CheckSettings,
     GetStatus,
@@ -209,10 +212,13 @@ impl Dispatcher {
                 self.followers.close_stream();
                 Ok(Json::Null)
             }
-            Call::MarkRefusalsReported { transaction_ids } => {
+            Call::MarkRefusalsReported { transaction_ids, was_reset } => {
                 let ids =
                     transaction_ids.iter().map(|id| id.parse()).collect::<Result<Vec<_>>>()?;
                 replica.mark_refusals_reported(&ids);
+                if was_reset {
+                    replica.mark_reset_reported();
+                }
                 Ok(Json::Null)
             }
             Call::FinishWrites => {

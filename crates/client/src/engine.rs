@@ -64,8 +64,6 @@ pub(crate) struct Shared {
     device: Device,
     /// The snapshot with the live entries applied, so that they are not replayed for every read.
     pub cached_view: Option<View>,
-    /// The replica was reset, and no report has told the application.
-    pub has_unreported_reset: bool,
     /// When the last successful sync with a report was requested.
     pub last_sync_start: Option<Timestamp>,
     #[cfg(feature = "sql")]
@@ -112,12 +110,11 @@ impl Engine {
     ) -> Result<Arc<Self>> {
         let mut state = ReplicaState::open(&*store, volume, options.cache_bytes)?;
         #[cfg(feature = "sql")]
-        state.complete_time_zones(lazypage_executor::read_system_transitions);
+        state.complete_time_zones(lazypage_executor::read_system_transitions)?;
         client.transport.import_hints(state.get_cache().get_connection_hints());
         let shared = Shared {
             device: Device::new(state),
             cached_view: None,
-            has_unreported_reset: false,
             last_sync_start: None,
             #[cfg(feature = "sql")]
             live: Default::default(),

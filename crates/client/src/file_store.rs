@@ -218,7 +218,21 @@ impl NativeFile {
 
 impl DeviceFile for NativeFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.add_path(system::read_exact_at(&self.file, buffer, offset))
+        /// After this many media errors, the bytes count as damaged.
+        const MAX_READ_COUNT: u32 = 3;
+        let mut read_count = 0;
+        loop {
+            read_count += 1;
+            match system::read_exact_at(&self.file, buffer, offset) {
+                Err(cause) if cause.raw_os_error() == Some(system::MEDIA_ERROR_CODE) => {
+                    if read_count == MAX_READ_COUNT {
+                        let path = self.path.display();
+                        bail!(Corrupt, "{path} is unreadable at offset {offset}: {cause}");
+                    }
+                }
+                result => return self.add_path(result),
+            }
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -133,7 +133,9 @@ impl Replica {
         let ids: HashSet<_> = report.refused.iter().map(|write| write.transaction_id).collect();
         let mut shared = self.engine.lock();
         shared.state.mark_failures_reported(|id| ids.contains(&id));
-        shared.has_unreported_reset &= !report.was_reset;
+        if report.was_reset {
+            shared.state.mark_reset_reported();
+        }
     }
 
     /// Returns the SQL and all parameters of the write `id`, if the outbox has them.

@@ -132,7 +132,11 @@ impl Engine {
             }
             // Marking it now saves the second fsync before the request. But a move waits for a marked write.
             entry.is_sent = submission.is_online && !shared.may_hold_write(&entry);
-            shared.state.enqueue_entry(entry)?;
+            shared.state.enqueue_entry(entry).inspect_err(|error| {
+                if error.is_queued {
+                    shared.record_offline_write();
+                }
+            })?;
             if !submission.is_online {
                 shared.record_offline_write();
             }

@@ -85,8 +85,17 @@ pub(crate) struct SyncStart {
     time: Timestamp,
     statistics: Statistics,
     was_reset: bool,
+    reset_count: u32,
     /// One for each write that was undecided.
     watchers: Vec<(TransactionId, Arc<Watcher>)>,
+}
+
+impl SyncStart {
+    /// Returns whether `result` is a failure that a reset since this start has already resolved.
+    pub fn is_obsolete(&self, engine: &Engine, result: &Result<SyncOutcome>) -> bool {
+        result.as_ref().is_err_and(|error| error.kind == ErrorKind::VolumeRecreated)
+            && engine.lock().state.get_reset_count() != self.reset_count
+    }
 }
 
 /// A summary of a replica.
@@ -191,8 +200,13 @@ impl Replica {
         &self,
         request_sync: impl Fn(&mut Device) -> SyncId,
     ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
-        let start = self.begin_sync()?;
-        self.complete_sync(start, self.engine.run_sync(&mut Retry::new(&self.engine), request_sync))
+        loop {
+            let start = self.begin_sync()?;
+            let result = self.engine.run_sync(&mut Retry::new(&self.engine), &request_sync);
+            if !start.is_obsolete(&self.engine, &result) {
+                return self.complete_sync(start, result);
+            }
+        }
     }
 
     /// Precedes the request of a sync that has a report. It resets the replica if that is due.
@@ -200,16 +214,18 @@ impl Replica {
         let statistics = self.engine.get_statistics();
         let time = Timestamp::read_clocks(&*self.engine.client.platform);
         self.engine.update(|shared| {
-            shared.has_unreported_reset |= !shared.is_offline && shared.reset_if_due()?;
-            let was_reset = shared.has_unreported_reset;
+            if !shared.is_offline {
+                shared.reset_if_due()?;
+            }
             let ids: Vec<_> =
                 shared.state.iterate_undecided_entries().map(OutboxEntry::get_id).collect();
-            let watch = |id| (id, shared.watch_write(id));
+            let watchers = ids.into_iter().map(|id| (id, shared.watch_write(id))).collect();
             Ok(SyncStart {
                 time,
                 statistics,
-                was_reset,
-                watchers: ids.into_iter().map(watch).collect(),
+                was_reset: shared.state.has_unreported_reset(),
+                reset_count: shared.state.get_reset_count(),
+                watchers,
             })
         })
     }
@@ -217,14 +233,18 @@ impl Replica {
     /// Returns the report of the sync that has ended with `result`. Its `refused` is empty.
     pub(crate) fn complete_sync(
         &self,
-        SyncStart { time, statistics: start, was_reset, watchers }: SyncStart,
+        SyncStart { time, statistics: start, was_reset, reset_count, watchers }: SyncStart,
         result: Result<SyncOutcome>,
     ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
         let engine = &self.engine;
         let SyncOutcome { snapshot, mut failed_pins, are_pins_traced, rows } =
             result.inspect_err(|error| {
-                if error.kind == ErrorKind::VolumeRecreated {
-                    engine.lock().state.schedule_reset();
+                let state = &mut engine.lock().state;
+                // After another thread's reset, the error concerns the previous volume.
+                if error.kind == ErrorKind::VolumeRecreated
+                    && state.get_reset_count() == reset_count
+                {
+                    state.schedule_reset();
                 }
             })?;
         engine.lock().last_sync_start = Some(time);

@@ -37,8 +37,14 @@ impl Replica {
 
     /// Like [`Self::sync_and_prefetch`], for a report that may not reach the application. Its
     /// refusals still block the writes that are built on them, until [`Self::mark_refusals_reported`].
+    /// Later reports repeat its `was_reset`, until [`Self::mark_reset_reported`].
     pub fn sync_without_delivery(&self, scripts: &[crate::Script]) -> Result<SyncReport> {
         Ok(self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
+    }
+
+    /// Records that the application has received a report with `was_reset`.
+    pub fn mark_reset_reported(&self) {
+        self.engine.lock().state.mark_reset_reported();
     }
 
     /// Records that the application has been told that the writes `ids` are refused.

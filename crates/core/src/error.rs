@@ -126,6 +126,10 @@ pub struct Error {
     /// Set with [`ErrorKind::VolumeRecreated`] after a restore. No server stores an error that has it.
     #[serde(with = "Optional::<9>")]
     pub restore: Option<Box<VolumeRestore>>,
+    /// The write or change has been applied, or may still be, whatever `kind` says. Repeating it under
+    /// another transaction id can apply it twice. It is true whenever `is_queued` is.
+    #[serde(with = "Optional::<10>")]
+    pub may_be_applied: bool,
 }
 
 impl Error {
@@ -143,6 +147,7 @@ impl Error {
             is_from_page_source: false,
             reason: None,
             restore: None,
+            may_be_applied: false,
         }
     }
 
@@ -174,7 +179,7 @@ impl Error {
 
     /// States that the write `transaction_id` is still in the outbox.
     pub fn with_queued_write(self, transaction_id: TransactionId) -> Self {
-        Self { is_queued: true, ..self.with_transaction_id(transaction_id) }
+        Self { is_queued: true, may_be_applied: true, ..self.with_transaction_id(transaction_id) }
     }
 }
 

@@ -42,8 +42,8 @@ pub fn convert_rows(rows: &Rows) -> Json {
     json
 }
 
-/// Converts an error to `{error, message}`, with `transaction_id`, `is_queued`, `retry_after_ms` and
-/// `conflict` where they apply.
+/// Converts an error to `{error, message}`, with `transaction_id`, `is_queued`, `may_be_applied`,
+/// `retry_after_ms` and `conflict` where they apply.
 pub fn convert_error(error: &Error) -> Json {
     let mut json = json!({ "error": error.kind.to_string(), "message": error.message });
     if let Some(transaction_id) = error.transaction_id {
@@ -51,6 +51,9 @@ pub fn convert_error(error: &Error) -> Json {
     }
     if error.is_queued {
         json["is_queued"] = true.into();
+    }
+    if error.may_be_applied {
+        json["may_be_applied"] = true.into();
     }
     if let Some(retry_after_ms) = error.retry_after_ms {
         json["retry_after_ms"] = retry_after_ms.into();

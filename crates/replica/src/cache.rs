@@ -156,21 +156,22 @@ impl PageCache {
             verified_slots: PageSet::default(),
             byte_limit,
         };
-        cache.set_identity(identity)?;
+        cache.set_identity(identity);
         cache.shrink_to_limit();
         Ok(cache)
     }
 
     /// Empties the cache unless it already belongs to `identity`. The learned queries stay.
-    pub(crate) fn set_identity(&mut self, identity: Option<VolumeIdentity>) -> Result<()> {
+    pub(crate) fn set_identity(&mut self, identity: Option<VolumeIdentity>) {
         if self.state.identity == identity {
-            return Ok(());
+            return;
         }
         self.state.identity = identity;
         self.state.index = Index::default();
         self.state.working_set.clear_pages();
-        self.journal.write_checkpoint(&self.state)?;
-        self.page_file.truncate(0)
+        // After a failure, the next record writes a checkpoint, and an opening discards the stored
+        // index because of its identity.
+        _ = self.write_checkpoint();
     }
 
     /// Returns the size limit in bytes, apart from pinned pages.

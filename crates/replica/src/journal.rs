@@ -7,7 +7,8 @@
 //!
 //! Invariants:
 //! - A new checkpoint goes to the other file, and is durable before the old file is emptied.
-//! - After a failed write nothing is appended until a checkpoint succeeds.
+//! - After a failed write nothing is appended until a checkpoint succeeds. So an owner that applies
+//!   a record despite an error never stores a later record without it.
 //! - A damaged frame is a torn tail, unless a later frame says that it was durable.
 
 use lazypage_core::{
@@ -87,7 +88,10 @@ impl Journal {
     ) -> Result<(Self, Result<Option<T>>)> {
         let files =
             [store.open_file(&format!("{name}.0"))?, store.open_file(&format!("{name}.1"))?];
-        let images = [read_file(&*files[0])?, read_file(&*files[1])?];
+        let images = match read_file(&*files[0]).and_then(|it| Ok([it, read_file(&*files[1])?])) {
+            Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+            images => images,
+        };
         let mut journal = Self {
             files,
             active_index: 1,
@@ -98,7 +102,8 @@ impl Journal {
             is_appendable: false,
             record_size_divisor: 1,
         };
-        let content = journal.load_newest(&images, decode_content).map_err(|mut error| {
+        let content = images.and_then(|images| journal.load_newest(&images, decode_content));
+        let content = content.map_err(|mut error| {
             journal.is_appendable = false;
             error.message = format!("replica file {name}: {}", error.message);
             error
@@ -172,7 +177,9 @@ impl Journal {
         self.checkpoint_length = self.length;
         self.durable_length = self.length;
         self.is_appendable = true;
-        self.files[1 - index].truncate(0)
+        // An opening prefers the higher generation, and the next checkpoint empties this file first.
+        _ = self.files[1 - index].truncate(0);
+        Ok(())
     }
 
     /// Appends `record`, which survives a killed process but not a power loss.
@@ -180,23 +187,29 @@ impl Journal {
         if !self.is_appendable {
             bail!(Io, "the replica's journal has no checkpoint after a failed write");
         }
-        let frame = encode_frame(record, self.generation, self.length, self.durable_length)?;
         self.is_appendable = false;
+        let frame = encode_frame(record, self.generation, self.length, self.durable_length)?;
         self.files[self.active_index].write_at(self.length, &frame)?;
         self.is_appendable = true;
         self.length += frame.len() as u64;
         Ok(())
     }
 
-    /// Appends `record` durably. On failure, it is removed as far as the file allows.
+    /// Appends `record` durably, or removes it again. If that fails too, the error has `may_be_applied`:
+    /// until the next checkpoint, an opening may find the record.
     pub fn append_durably(&mut self, record: &impl Serialize) -> Result<()> {
         let length = self.length;
-        let result = self.append(record).and_then(|()| self.sync());
-        if result.is_err() {
-            self.length = length;
-            let _ = self.files[self.active_index].truncate(length);
+        if let Err(error) = self.append(record) {
+            // An incomplete frame is never loaded, so this only frees its space.
+            _ = self.files[self.active_index].truncate(length);
+            return Err(error);
         }
-        result
+        self.sync().map_err(|error| {
+            self.length = length;
+            let file = &self.files[self.active_index];
+            let is_removed = file.truncate(length).and_then(|()| file.sync()).is_ok();
+            Error { may_be_applied: !is_removed, ..error }
+        })
     }
 
     /// Makes all appended records durable.

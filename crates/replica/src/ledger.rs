@@ -12,7 +12,7 @@ use std::{
 };
 
 use lazypage_core::{
-    LeaseId, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail,
+    Error, LeaseId, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail,
     format::legacy::{
         Schema,
         replica::{LEDGER_CHANGE, LEDGER_CONTENT, VERSION1_LEDGER_CHANGE, VERSION1_LEDGER_CONTENT},
@@ -74,6 +74,8 @@ pub(crate) struct Content {
     pub restored_id: Option<VolumeId>,
     /// The last LSN of a restored volume that lacks commits which the replica has seen, until the reset.
     pub restored_lsn: Option<Lsn>,
+    /// The replica was reset, and no report has told the application.
+    pub has_unreported_reset: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ pub(crate) enum Change {
     CommitsLost {
         last_lsn: Lsn,
     },
+    /// Sets [`Content::has_unreported_reset`].
+    ResetReportDue(bool),
 }
 
 impl Content {
@@ -125,6 +129,7 @@ impl Content {
         match change {
             Change::Bound(identity) => self.identity = Some(identity),
             Change::ResetDue => self.is_reset_due = true,
+            Change::ResetReportDue(is_due) => self.has_unreported_reset = is_due,
             Change::Reset => {
                 self.reset_count += 1;
                 self.is_reset_due = false;
@@ -307,14 +312,40 @@ impl Ledger {
     }
 
     /// Applies `changes` atomically once they are durable, or not at all.
-    pub fn commit_changes(&mut self, changes: Vec<Change>) -> Result<()> {
+    pub fn commit_changes(&mut self, mut changes: Vec<Change>) -> Result<()> {
+        // Repeating these changes is harmless, and the error may end up as that of an unrelated write.
+        let result = self.drain_changes_durably(&mut changes);
+        result.map_err(|error| Error { may_be_applied: false, ..error })
+    }
+
+    /// Like [`Self::commit_changes`], for `changes` followed by the new `entry`.
+    ///
+    /// If a reopening may find the record despite an error, the application must not submit the write
+    /// again. The entry is then queued in memory too, and the error has `is_queued`.
+    pub fn commit_entry(&mut self, mut changes: Vec<Change>, entry: OutboxEntry) -> Result<()> {
+        // A retry is derived from a stored entry, so its repetition has the same id.
+        let (id, is_new) = (entry.get_id(), !entry.is_retry);
+        changes.push(Change::EntryStored(Box::new(entry)));
+        match self.drain_changes_durably(&mut changes) {
+            Err(error) if error.may_be_applied && is_new => {
+                changes.into_iter().for_each(|change| self.apply_in_memory(change));
+                // Marking it as sent writes the checkpoint that makes it durable.
+                self.content.entries.update_entry(id, |entry| entry.is_sent = false);
+                Err(error.with_queued_write(id))
+            }
+            result => result,
+        }
+    }
+
+    /// Applies and removes `changes` once they are durable.
+    fn drain_changes_durably(&mut self, changes: &mut Vec<Change>) -> Result<()> {
         if self.batch.is_some() {
-            changes.into_iter().for_each(|change| self.append_change(change));
+            changes.drain(..).for_each(|change| self.append_change(change));
             return Ok(());
         }
         self.prepare_journal()?;
-        self.journal.append_durably(&changes)?;
-        changes.into_iter().for_each(|change| self.content.apply_change(change));
+        self.journal.append_durably(changes)?;
+        changes.drain(..).for_each(|change| self.content.apply_change(change));
         // An empty record says that the previous one was durable, so damage to it is detected.
         let _ = self.journal.append(&Vec::<Change>::new());
         Ok(())

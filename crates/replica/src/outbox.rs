@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, Outcome, Result, TransactionId, bail, error,
+    Error, ErrorKind, Outcome, Result, TransactionId, bail, error,
     limits::check_limit,
     script::{Script, ScriptAccesses, ShownRow},
     wire::MAX_STAGED_SCRIPT_BYTES,
@@ -26,6 +26,11 @@ use crate::{
 const MAX_ENTRY_COUNT: usize = 250_000;
 /// Large scripts and spilled pages are on disk, and do not count.
 const MAX_OUTBOX_MEMORY_BYTES: u64 = 512 << 20;
+
+/// Returns `None` for a script that is damaged, and so is never sent. Any other read error remains.
+pub(crate) fn ignore_damage<T>(script: Result<Option<T>>) -> Result<Option<T>> {
+    script.or_else(|error| if error.kind == ErrorKind::Corrupt { Ok(None) } else { Err(error) })
+}
 
 impl OutboxEntry {
     /// Returns the entry that only makes the servers record a refusal for this id.
@@ -244,7 +249,8 @@ impl ReplicaState {
         }
     }
 
-    /// Stores `entry`, which has its sequence, durably and together with `changes`.
+    /// Stores `entry`, which has its sequence, durably and together with `changes`. After an error
+    /// with `is_queued`, the outbox has the entry, but a reopening may lose it.
     pub(crate) fn store_new_entry(
         &mut self,
         mut entry: OutboxEntry,
@@ -263,8 +269,7 @@ impl ReplicaState {
             self.retain_spilled_pages();
         }
         self.block_if_requirement_failed(&mut entry);
-        changes.push(Change::EntryStored(Box::new(entry)));
-        self.ledger.commit_changes(changes)
+        self.ledger.commit_entry(changes, entry)
     }
 
     /// Stores `script` as the first recording of `id`. Any later one is ignored.

@@ -35,12 +35,15 @@ impl ReplicaState {
     /// Returns whether `entry` is a retry with a condition that the run of `effects` lacked. Another
     /// copy of the replica has then forced the write, which keeps its id and digest.
     fn is_result_of_force(&self, entry: &OutboxEntry, effects: &RunEffects) -> bool {
-        let has_token =
-            || matches!(self.load_script_skeleton(entry), Ok(Some(it)) if it.based_on.is_some());
+        // A script that cannot be read may have a token.
+        let may_have_token = || match self.load_script_skeleton(entry) {
+            Ok(script) => script.is_some_and(|it| it.based_on.is_some()),
+            Err(_) => true,
+        };
         entry.is_retry
             && entry.is_queued()
             && ((effects.lacks_expectations && entry.mode != WriteMode::Script)
-                || (effects.lacks_read_token && has_token()))
+                || (effects.lacks_read_token && may_have_token()))
     }
 
     /// Applies the server's final answer for `id`.

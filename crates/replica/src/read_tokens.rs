@@ -11,12 +11,14 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use lazypage_core::{
-    Digest, TransactionId, count_message_bytes,
+    Digest, ErrorKind, Result, TransactionId, count_message_bytes,
     script::{ReadToken, Script, TokenQuery, write_set::sort_keys},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{OutboxEntry, ReplicaState, ledger::Change, row_origins::add_own_write};
+use crate::{
+    OutboxEntry, ReplicaState, ledger::Change, outbox::ignore_damage, row_origins::add_own_write,
+};
 
 /// An older token is no longer on a screen.
 const MAX_SUCCESSOR_COUNT: usize = 256;
@@ -181,31 +183,41 @@ impl ReplicaState {
     }
 
     /// Gives `script`, which is that of `id`, the successors that were pending at its submission.
-    pub fn rebase_queued_token(&mut self, id: TransactionId, script: &mut Arc<Script>) {
+    pub fn rebase_queued_token(
+        &mut self,
+        id: TransactionId,
+        script: &mut Arc<Script>,
+    ) -> Result<()> {
         let entry = self.find_entry(id).filter(|entry| entry.is_queued() && entry.has_stale_token);
-        let Some((entry, token)) = entry.zip(script.based_on.as_ref()) else { return };
+        let Some((entry, token)) = entry.zip(script.based_on.as_ref()) else { return Ok(()) };
         let rebased = self.rebase_token_before(entry.sequence, token.clone());
         if rebased != *token {
             Arc::make_mut(script).based_on = Some(rebased);
             // A replay on another thread may have completed the entry since `script` was loaded.
             if entry.lacks_successor()
-                && let Ok(Some(mut stored)) = self.load_script(entry)
+                && let Some(mut stored) = ignore_damage(self.load_script(entry))?
             {
                 Arc::make_mut(&mut stored).based_on.clone_from(&script.based_on);
-                let _ = self.store_amended_entry(entry.clone(), stored, &[]);
+                match self.store_amended_entry(entry.clone(), stored, &[]) {
+                    // The write keeps its earlier token, and so gets `Conflict`.
+                    Err(error) if error.kind == ErrorKind::LimitExceeded => {}
+                    result => result?,
+                }
             }
         }
+        Ok(())
     }
 
     /// Stores the pending `successor` of the write `id`. An empty one leaves its token as it is.
-    pub fn store_successor(&mut self, id: TransactionId, successor: ReadToken) {
+    pub fn store_successor(&mut self, id: TransactionId, successor: ReadToken) -> Result<()> {
         let Some(mut entry) = self.find_entry(id).filter(|it| it.lacks_successor()).cloned() else {
-            return;
+            return Ok(());
         };
-        let Ok(Some(script)) = self.load_script(&entry) else { return };
+        let Some(script) = ignore_damage(self.load_script(&entry))? else { return Ok(()) };
         let changes = entry.set_successor(&script.based_on.clone().unwrap_or_default(), successor);
         changes.into_iter().for_each(|change| self.ledger.append_change(change));
         self.derive_requirements(&mut entry, Some(&script), &[]);
         self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        Ok(())
     }
 }

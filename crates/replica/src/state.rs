@@ -78,7 +78,7 @@ impl ReplicaState {
         if is_converted {
             state.finish_conversion()?;
         }
-        state.repair_earlier_conversion();
+        state.repair_earlier_conversion()?;
         state.mark_unknown_shown_rows();
         state.convert_staged_skeletons()?;
         // A crash may have kept a refusal, and lost the cancellations that followed it.
@@ -253,6 +253,23 @@ impl ReplicaState {
         self.ledger.commit_changes(vec![Change::Pinned(name.to_owned(), script.map(Box::new))])
     }
 
+    /// Returns the number of resets since the replica was created.
+    pub fn get_reset_count(&self) -> u32 {
+        self.ledger.reset_count
+    }
+
+    /// Returns whether the replica was reset, and no report has told the application.
+    pub fn has_unreported_reset(&self) -> bool {
+        self.ledger.has_unreported_reset
+    }
+
+    /// Records that a report has told the application of the last reset.
+    pub fn mark_reset_reported(&mut self) {
+        if self.ledger.has_unreported_reset {
+            self.ledger.append_change(Change::ResetReportDue(false));
+        }
+    }
+
     /// Notes that the application has been told `VolumeRecreated`.
     pub fn schedule_reset(&mut self) {
         self.ledger.append_change(Change::ResetDue);
@@ -264,12 +281,12 @@ impl ReplicaState {
         if !self.ledger.is_reset_due {
             return Ok(false);
         }
-        self.ledger.commit_changes(vec![Change::Reset])?;
+        self.ledger.commit_changes(vec![Change::Reset, Change::ResetReportDue(true)])?;
         let failures = self.iterate_entries().filter_map(|entry| {
             Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
         });
         self.outcomes.extend(failures.collect::<Vec<_>>());
-        self.cache.set_identity(None)?;
+        self.cache.set_identity(None);
         Ok(true)
     }
 }

@@ -35,7 +35,8 @@ pub trait DeviceStore: Send + Sync {
 
 /// One file. Until [`Self::sync`] returns, a power loss may drop or tear any write.
 pub trait DeviceFile: Send + Sync {
-    /// Fills `buffer`, or fails if the file is too short.
+    /// Fills `buffer`, or fails if the file is too short. The error is `Corrupt` if these bytes are
+    /// permanently unreadable, and `Io` if a later read may succeed.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
 
     /// Writes all of `bytes`, extending the file if needed.

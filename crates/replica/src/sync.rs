@@ -260,7 +260,7 @@ impl ReplicaState {
             let (head, own) = (id.lsn, from.id.lsn);
             bail!(VolumeRecreated, "the head {head} does not follow the replica's snapshot {own}");
         }
-        self.cache.set_identity(Some(identity))?;
+        self.cache.set_identity(Some(identity));
         if self.get_latest_known_snapshot().is_none_or(|known| known.lsn < id.lsn) {
             // The cache keeps its pages even if this sync is cut off.
             self.ledger.append_change(Change::SnapshotSeen(id));

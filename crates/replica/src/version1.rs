@@ -24,6 +24,7 @@ use serde::Deserialize;
 
 use crate::{
     EntryState, OutboxEntry, ReplicaState, VolumeIdentity, WriteMode, ledger,
+    outbox::ignore_damage,
     page_write::PageWriteVersion1,
     retry::{VoidRowid, collect_integers},
     script_file::StoredScript,
@@ -315,15 +316,17 @@ pub(crate) fn convert_content(checkpoint: Content, records: Vec<Vec<Change>>) ->
 impl ReplicaState {
     /// Gives each converted script the zone of `read_time_zone`. Release 0.1.0 stored no time zone, and
     /// the servers have none of their own.
-    pub fn complete_time_zones(&mut self, read_time_zone: impl FnOnce() -> TimeZone) {
+    pub fn complete_time_zones(&mut self, read_time_zone: impl FnOnce() -> TimeZone) -> Result<()> {
         let time_zone = std::cell::LazyCell::new(read_time_zone);
-        let lacks_time_zone = |entry: &&OutboxEntry| {
-            let script = (!entry.is_recorded).then(|| self.load_script_skeleton(entry).ok()?);
-            script.flatten().is_some_and(|script| script.time_zone == TimeZone::Unknown)
-        };
-        for mut entry in self.iterate_entries().filter(lacks_time_zone).cloned().collect::<Vec<_>>()
-        {
-            let Ok(Some(mut script)) = self.load_script(&entry) else { continue };
+        let mut entries = Vec::new();
+        for entry in self.iterate_entries().filter(|entry| !entry.is_recorded) {
+            let skeleton = ignore_damage(self.load_script_skeleton(entry))?;
+            if skeleton.is_some_and(|script| script.time_zone == TimeZone::Unknown) {
+                entries.push(entry.clone());
+            }
+        }
+        for mut entry in entries {
+            let Some(mut script) = ignore_damage(self.load_script(&entry))? else { continue };
             Arc::make_mut(&mut script).time_zone = time_zone.clone();
             // On a full disk, the next opening tries again.
             if let Ok((stored, _)) = self.script_file.store_script(script, entry.pages.is_none()) {
@@ -331,19 +334,20 @@ impl ReplicaState {
                 self.ledger.append_change(ledger::Change::EntryStored(Box::new(entry)));
             }
         }
+        Ok(())
     }
 
     /// Completes the conversion of the entries that release 0.2.0 has converted and not yet recorded.
     /// It dropped their expectations, so no recording could be checked. It also missed that a write
     /// can name a provisional rowid through a chain of requirements.
-    pub(crate) fn repair_earlier_conversion(&mut self) {
+    pub(crate) fn repair_earlier_conversion(&mut self) -> Result<()> {
         let is_candidate = |entry: &&OutboxEntry| {
             let layout = entry.stored_script.as_ref().map(StoredScript::get_layout);
             !entry.is_recorded && entry.get_commit().is_none() && layout == Some(Layout::Version2)
         };
         for mut entry in self.iterate_entries().filter(is_candidate).cloned().collect::<Vec<_>>() {
             // Release 0.2.0 gave each of its own writes a time zone. A damaged script is never sent.
-            let script = self.load_script_skeleton(&entry).ok().flatten();
+            let script = ignore_damage(self.load_script_skeleton(&entry))?;
             let Some(script) = script.filter(|it| it.time_zone == TimeZone::Unknown) else {
                 continue;
             };
@@ -366,6 +370,7 @@ impl ReplicaState {
                 self.ledger.append_change(ledger::Change::EntryStored(Box::new(entry)));
             }
         }
+        Ok(())
     }
 
     /// Stores the scripts of the converted entries, and then writes the current format. Until that

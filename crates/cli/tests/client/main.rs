@@ -5,6 +5,7 @@ mod concurrent_writes;
 mod conflicts;
 mod copies;
 mod faults;
+mod file_faults;
 mod forced_writes;
 mod link;
 mod manual;

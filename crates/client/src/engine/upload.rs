@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lazypage_core::{Error, PageSet, Result, wire::SnapshotInfo};
+use lazypage_core::{Error, PageSet, Result, error, wire::SnapshotInfo};
 use lazypage_replica::{SyncId, Task, describe_offline};
 
 use super::{Engine, Retry, Shared};
@@ -102,11 +102,17 @@ impl Engine {
         let engine = self.weak_self.upgrade().expect("the caller has a handle on the engine");
         match task {
             Task::RecordWrites => {
+                let reset_count = self.lock().state.get_reset_count();
                 #[cfg(feature = "sql")]
                 let result = engine.record_outbox();
                 #[cfg(not(feature = "sql"))]
                 let result = Ok(());
                 self.update(|shared| {
+                    // A failure on the previous volume must not fail the syncs that follow the reset.
+                    let result = result.map_err(|error| match shared.state.get_reset_count() {
+                        count if count == reset_count => error,
+                        _ => error!(Unavailable, "the replica was reset during a recording"),
+                    });
                     // On a partial view, the next writes would lack their recordings too.
                     shared.cached_view.take_if(|view| result.is_ok() && view.progress.is_partial);
                     shared.handle_writes_recorded(result)

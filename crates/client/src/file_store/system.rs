@@ -21,6 +21,9 @@ mod unix {
 
     use super::*;
 
+    /// The error of a read from a bad sector.
+    pub const MEDIA_ERROR_CODE: i32 = libc::EIO;
+
     pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         file.read_exact_at(buffer, offset)
     }
@@ -86,6 +89,9 @@ mod windows {
     };
 
     use super::*;
+
+    /// The error of a read from a bad sector: `ERROR_CRC`.
+    pub const MEDIA_ERROR_CODE: i32 = 23;
 
     pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut read_bytes = 0;

@@ -302,6 +302,10 @@ impl Follower {
     fn finish_sync(&mut self, replica: &Replica, result: Result<SyncOutcome>) {
         let engine = &*replica.engine;
         let Some(start) = self.cancel_sync(&mut engine.lock()) else { return };
+        if start.is_obsolete(engine, &result) {
+            self.sync_due_time = Duration::ZERO;
+            return;
+        }
         let result = match (result, &mut self.retry) {
             (Err(error), Some(retry)) if error.kind == ErrorKind::TokenExpired => {
                 self.sync_due_time = Duration::ZERO;

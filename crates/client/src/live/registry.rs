@@ -260,7 +260,9 @@ impl Shared {
             Some(Event::Rows { watch_id, result: watches.get_mut(&watch_id)?.take_result()? })
         }));
         let reports_reset = |event: &Event| matches!(event, Event::Synced(it) if it.was_reset);
-        self.has_unreported_reset &= !events.iter().any(reports_reset);
+        if events.iter().any(reports_reset) {
+            self.state.mark_reset_reported();
+        }
         events
     }
 }

@@ -76,8 +76,11 @@ impl Replica {
         if may_fetch {
             self.ensure_snapshot_for(None)?;
         }
-        // Without a view, the write itself decides whether it can be queued.
-        let Ok(view) = self.engine.open_view() else { return Ok(None) };
+        let view = match self.engine.open_view() {
+            // Without a snapshot, the write itself decides whether it can be queued.
+            Err(error) if error.kind == ErrorKind::NotResident => return Ok(None),
+            view => view?,
+        };
         let mut session = Session::open(&self.engine, view, may_fetch)?;
         let texts = statements.into_iter().map(|statement| &*statement.sql);
         session.get_connection().find_replaced_builtin(texts, definitions)

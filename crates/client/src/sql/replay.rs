@@ -304,7 +304,7 @@ impl Session {
             return self.complete_successor(entry, script.as_deref(), is_recording);
         }
         if let Some(script) = script.as_mut().filter(|_| entry.lacks_successor()) {
-            self.get_reader().engine.lock().state.rebase_queued_token(entry.get_id(), script);
+            self.get_reader().engine.lock().state.rebase_queued_token(entry.get_id(), script)?;
         }
         if script.is_none() && entry.has_script() && entry.pages.is_none() {
             let error = error!(Corrupt, "the write is damaged in the file outbox");
@@ -359,7 +359,7 @@ impl Session {
             self.allow_partial_writes();
             match self.run_entry(entry, &script) {
                 Ok(mut execution) if self.is_run_showable(entry, &script, &execution) => {
-                    self.record_shown_run(entry, &script, &mut execution);
+                    self.record_shown_run(entry, &script, &mut execution)?;
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
                 }
                 Ok(_) => {}
@@ -464,18 +464,23 @@ impl Session {
         entry: &OutboxEntry,
         script: &Script,
         execution: &mut Execution,
-    ) {
+    ) -> Result<()> {
         let (engine, id) = (self.get_reader().engine.clone(), entry.get_id());
         // A partial recording verifies only the tables that its run did not skip.
         let has_never_run = || script.statements.iter().all(|it| it.expect.is_none());
         if let Some(recorded) = execution.script.take() {
             let rows = self.take_shown_rows(&recorded, execution);
-            let _ = engine.lock().state.store_shown_run(id, recorded, rows);
+            match engine.lock().state.store_shown_run(id, recorded, rows) {
+                // Such a recording never fits, so no repetition of the read could store it.
+                Err(error) if error.kind == ErrorKind::LimitExceeded => {}
+                result => result?,
+            }
         } else if entry.needs_recording()
             && (self.get_omission() < Omission::Writes || has_never_run())
         {
             engine.lock().state.mark_shown_without_recording(id);
         }
+        Ok(())
     }
 
     /// Returns whether the write has run. Without one that fails, later ones can only conflict.
@@ -504,7 +509,6 @@ impl Session {
                     // The server would record it without the writes that no exchange can carry.
                     // Only a recording that exceeds a limit is left to it, since that never fits.
                     if let Err(error) = result
-                        && entry.needs_recording()
                         && error.kind != ErrorKind::LimitExceeded
                     {
                         return Err(error);
@@ -562,37 +566,42 @@ impl Session {
         Ok(())
     }
 
-    /// Adds the changes of the transaction that has just run on this session to its view.
+    /// Adds the changes of the transaction that has just run on this session to its view. After an
+    /// error, the view is unchanged.
     pub fn apply_changes(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
         let is_assumed = self.get_omission() >= Omission::Checks;
+        self.apply_pages(changes)?;
         self.get_reader().view.progress.assumed_count += u32::from(is_assumed);
-        self.apply_pages(changes)
+        Ok(())
     }
 
     fn apply_pages(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
         let omission = self.get_omission();
-        self.get_connection().get_partial_state().has_unknown_pages |= omission > Omission::Nothing;
         let reader = self.get_reader();
         let (engine, view) = (&reader.engine, &mut reader.view);
-        view.base = None;
-        view.progress.is_partial |= omission > Omission::Nothing;
-        let page_count = view.get_page_count();
-        let replayed = match &mut view.replayed {
+        // Pooled connections cache pages by the view's version, so the pages are written to a copy.
+        let mut replayed = match view.replayed.clone() {
             Some(replayed) => replayed,
             None => {
                 let file = engine.connections.open_view_file(engine)?;
-                view.replayed.insert(ReplayedPages::new(file, page_count))
+                ReplayedPages::new(file, view.get_page_count())
             }
         };
         replayed.add_read_cost(std::mem::take(&mut reader.read_count));
-        let Some(changes) = changes else { return Ok(()) };
-        replayed.set_page_count(changes.get_page_count());
-        for page in changes.iter() {
-            page.and_then(|(index, page)| replayed.write_page(index, page))?;
+        if let Some(changes) = changes {
+            replayed.set_page_count(changes.get_page_count());
+            for page in changes.iter() {
+                page.and_then(|(index, page)| replayed.write_page(index, page))?;
+            }
         }
-        let version = u128::from_le_bytes(engine.client.platform.generate_random_bytes());
-        view.version = version;
-        self.get_connection().confirm_changes(version);
+        (view.replayed, view.base) = (Some(replayed), None);
+        view.progress.is_partial |= omission > Omission::Nothing;
+        if changes.is_some() {
+            let version = u128::from_le_bytes(engine.client.platform.generate_random_bytes());
+            view.version = version;
+            self.get_connection().confirm_changes(version);
+        }
+        self.get_connection().get_partial_state().has_unknown_pages |= omission > Omission::Nothing;
         Ok(())
     }
 }

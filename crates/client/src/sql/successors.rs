@@ -117,7 +117,7 @@ impl Session {
         match result {
             Err(error) if error.kind == ErrorKind::NotResident && !is_recording => {}
             result => {
-                self.get_reader().engine.lock().state.store_successor(entry.get_id(), result?)
+                self.get_reader().engine.lock().state.store_successor(entry.get_id(), result?)?
             }
         }
         Ok(())
