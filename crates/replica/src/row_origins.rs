@@ -47,12 +47,13 @@ pub(crate) fn find_view_lsn(basis: Option<&RowBasis>) -> Option<Lsn> {
     Some(lsn)
 }
 
-/// Adds the write `id` to the origins of `basis`, unless it is there. `None` stands for all its rows.
+/// Adds the write `id` to the origins of `basis`, unless it is there. See [`RowOrigin::rowids`].
 pub(crate) fn add_own_write(basis: &mut RowBasis, id: TransactionId, rowids: Option<TableRowids>) {
     let (origins, source) = (&mut basis.origins, RowSource::Write(id));
+    let has_rows = |rowids: &Option<TableRowids>| rowids.as_ref().is_some_and(|it| !it.is_empty());
     // The other half is left to resolutions and to the server.
     if origins.len() < MAX_ROW_ORIGIN_COUNT / 2
-        && origins.iter().all(|other| other.source != source)
+        && origins.iter().all(|it| it.source != source || has_rows(&it.rowids) != has_rows(&rowids))
     {
         origins.push(RowOrigin { source, rowids });
     }
@@ -101,6 +102,24 @@ impl ReplicaState {
         writers.chain(removed).for_each(|id| add_own_write(basis, id, None));
     }
 
+    /// Adds to `basis` the rows that the commits of the entries before `sequence` have numbered in
+    /// sequential tables. Its view must have been built with those outcomes.
+    pub fn add_numbered_rows(&self, basis: &mut Option<Box<RowBasis>>, sequence: u64) {
+        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
+        let latest = index.committed_without_local_run.range(..sequence).rev();
+        for entry in entries.select_entries(latest).take(MAX_UNKEYED_ENTRY_COUNT) {
+            let Some(rows) = entry.rows.as_ref().filter(|it| !it.sequential_rowids.is_empty())
+            else {
+                continue;
+            };
+            let mut rowids = TableRowids::new();
+            for (table, range) in rows.sequential_rowids.iter().filter(|it| !it.1.is_empty()) {
+                rowids.entry(table.clone()).or_default().insert_range(range.start..=range.end - 1);
+            }
+            add_own_write(basis.get_or_insert_default(), entry.get_id(), Some(rowids));
+        }
+    }
+
     /// Completes the basis of `script`, which `entry` is about to be stored with.
     pub(crate) fn add_write_origins(&self, entry: &OutboxEntry, script: &mut Arc<Script>) {
         let may_overlap =
@@ -128,8 +147,8 @@ impl ReplicaState {
         } else {
             let writers = self.find_row_writers(keys, entry.sequence, may_overlap);
             origins.extend(writers.map(|id| (id, None)));
-            // The server takes each required write for an origin. But the view has a placeholder for
-            // the row of a sequential table, and may have another row under the number that it gets.
+            // The server takes each required write for an origin. A node of release 0.4.0 then counts
+            // the number that its commit assigns, although the view may have another row under it.
             let numbered = (self.iterate_requirements(entry))
                 .filter(|required| required.is_queued() && required.footprint.has_placeholder);
             origins.extend(numbered.map(|required| (required.get_id(), Some(TableRowids::new()))));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
 
-use lazypage_core::{Lsn, TransactionId};
+use lazypage_core::{Lsn, TransactionId, script::RowidSet};
 
 use crate::{
     Disposition, MAX_ADMITTED_WRITES, Notification, Submission, Waiter, sequencer::Notifications,
@@ -18,8 +18,8 @@ const CLEANUP_PERIOD: u64 = 64;
 
 struct Decision {
     disposition: Disposition,
-    /// The LSN of the snapshot that the write made, if any.
-    commit_lsn: Option<Lsn>,
+    /// The LSN of the snapshot that the write made, if any, and the numbers that it assigned.
+    commit: Option<(Lsn, RowidSet)>,
     /// The number of earlier decisions of this sequencer.
     index: u64,
 }
@@ -46,7 +46,7 @@ impl<W: Waiter> RecentWrites<W> {
         &mut self,
         id: TransactionId,
         disposition: Disposition,
-        commit_lsn: Option<Lsn>,
+        commit: Option<(Lsn, RowidSet)>,
         notifications: &mut Notifications<W>,
     ) {
         if self.order.len() == CAPACITY
@@ -56,8 +56,7 @@ impl<W: Waiter> RecentWrites<W> {
             self.dispositions.remove(&oldest);
         }
         self.order.push_back(id);
-        self.dispositions
-            .insert(id, Decision { disposition, commit_lsn, index: self.decision_count });
+        self.dispositions.insert(id, Decision { disposition, commit, index: self.decision_count });
         self.decision_count += 1;
         let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
         notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided(disposition))));
@@ -85,8 +84,8 @@ impl<W: Waiter> RecentWrites<W> {
         self.dispositions.get(&id).map(|decision| decision.disposition)
     }
 
-    pub fn find_commit_lsn(&self, id: TransactionId) -> Option<Lsn> {
-        self.dispositions.get(&id)?.commit_lsn
+    pub fn find_commit(&self, id: TransactionId) -> Option<&(Lsn, RowidSet)> {
+        self.dispositions.get(&id)?.commit.as_ref()
     }
 
     /// Returns whether the id of `submission` is known to have no outcome record. Its lookup has not

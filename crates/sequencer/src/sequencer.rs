@@ -17,7 +17,7 @@ use std::{
 
 use lazypage_core::{
     Error, Lsn, Outcome, OutcomeRecord, Result, SnapshotId, TransactionId, error,
-    script::{KeyList, StoredKeyList},
+    script::{KeyList, RowidSet, StoredKeyList},
 };
 
 use crate::{
@@ -82,10 +82,10 @@ impl<J, W: Waiter> Sequencer<J, W> {
         &self.keys
     }
 
-    /// Returns the LSN and the key list of the write `id`, if it is a pending commit.
-    pub fn find_pending_commit(&self, id: TransactionId) -> Option<(Lsn, &KeyList)> {
-        let lsn = self.recent.find_commit_lsn(id)?;
-        Some((lsn, self.keys.find_list(lsn)?))
+    /// Returns the LSN, the key list and the sequential numbers of the write `id`, if it is a pending commit.
+    pub fn find_pending_commit(&self, id: TransactionId) -> Option<(Lsn, &KeyList, &RowidSet)> {
+        let (lsn, numbers) = self.recent.find_commit(id)?;
+        Some((*lsn, self.keys.find_list(*lsn)?, numbers))
     }
 
     /// Returns the number of applied writes, or why the sequencer has failed and must be replaced.
@@ -159,10 +159,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
         let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
         let (mut key_list, mut catalog_changes) = (None, Vec::new());
+        let mut numbers = RowidSet::default();
         let outcome = match effect {
             Effect::Commit { page_count, content, mut keys, rows } => {
                 catalog_changes = self.keys.assign_ids(&mut keys);
-                key_list = Some(keys);
+                (key_list, numbers) = (Some(keys), rows.list_sequential_numbers());
                 snapshot.id = base.derive_next(transaction_id, page_count, content);
                 snapshot.page_count = page_count;
                 Outcome::Committed { snapshot: snapshot.id, rows }
@@ -188,6 +189,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
                 transaction_id,
                 disposition,
                 keys: key_list,
+                numbers,
                 catalog_changes,
             },
         })
@@ -195,7 +197,8 @@ impl<J, W: Waiter> Sequencer<J, W> {
 
     /// Advances the head, because the shard has enqueued the entry that was just built.
     pub fn handle_proposed(&mut self, transition: Transition) {
-        let Transition { head, transaction_id, disposition, keys, catalog_changes } = transition;
+        let Transition { head, transaction_id, disposition, keys, numbers, catalog_changes } =
+            transition;
         let turn = self.turn.as_mut().expect("a write has the turn");
         assert!(!std::mem::replace(&mut turn.has_entry, true), "a turn makes one entry");
         assert_eq!(transaction_id, turn.submission.transaction_id);
@@ -204,11 +207,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
         self.head = head;
         self.snapshots.push_back(head.snapshot.id);
-        let commit_lsn = keys.is_some().then_some(head.snapshot.id.lsn);
+        let commit = keys.is_some().then_some((head.snapshot.id.lsn, numbers));
         if let Some(keys) = keys {
             self.keys.push_commit(head.snapshot.id.lsn, keys, &catalog_changes);
         }
-        self.recent.push_decision(transaction_id, disposition, commit_lsn, &mut self.notifications);
+        self.recent.push_decision(transaction_id, disposition, commit, &mut self.notifications);
     }
 
     /// Ends the turn, and counts its duration towards the device's share. With `will_return`, the
@@ -281,7 +284,9 @@ impl<J, W: Waiter> Sequencer<J, W> {
         base_lsn: Lsn,
         ids: impl IntoIterator<Item = TransactionId>,
     ) -> Option<Lsn> {
-        let follow = |lsn: Lsn, id| self.recent.find_commit_lsn(id).filter(|next| *next == lsn + 1);
+        let follow = |lsn: Lsn, id| {
+            self.recent.find_commit(id).map(|it| it.0).filter(|next| *next == lsn + 1)
+        };
         ids.into_iter().try_fold(base_lsn, follow).filter(|lsn| *lsn == self.head.snapshot.id.lsn)
     }
 

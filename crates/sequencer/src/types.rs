@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazypage_core::{
     ContentDigest, Digest, Error, Outcome, OutcomeRecord, SnapshotId, TransactionId,
-    script::{CatalogChange, ConflictKind, KeyList, Rows},
+    script::{CatalogChange, ConflictKind, KeyList, RowidSet, Rows},
     wire::SnapshotInfo,
 };
 
@@ -168,6 +168,8 @@ pub struct Transition {
     pub(crate) disposition: Disposition,
     /// Present for a commit.
     pub(crate) keys: Option<KeyList>,
+    /// See [`Rows::list_sequential_numbers`].
+    pub(crate) numbers: RowidSet,
     /// The shard must apply these with the entry.
     pub catalog_changes: Vec<CatalogChange>,
 }

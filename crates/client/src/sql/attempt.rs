@@ -4,7 +4,9 @@ use std::{cell::Cell, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn},
+    script::{
+        ConflictKind, RowBasis, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn,
+    },
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_executor::{
@@ -19,8 +21,10 @@ use super::{
     write::checked::{check_server_limits, limit_expectations},
 };
 use crate::{
-    PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
-    pending_write::Submission, view::View,
+    PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus,
+    engine::{Engine, Ticket},
+    pending_write::Submission,
+    view::View,
 };
 
 /// The runs of one attempt whose rowids are taken. Without a slot, that is improbable.
@@ -167,6 +171,9 @@ impl Replica {
         let mut script = Arc::unwrap_or_clone(script);
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         entry.accesses = self.list_accesses(&script);
+        if attempt.mode == WriteMode::Checked {
+            engine.lock().state.add_numbered_rows(&mut script.basis, u64::MAX);
+        }
         entry.set_script(Arc::new(script));
         let rows = Rows::create_unknown();
         engine
@@ -460,6 +467,9 @@ impl Replica {
         {
             script.basis.get_or_insert_default().view = ViewLsn::At(lsn);
         }
+        if let Some(script) = recorded.as_mut().filter(|_| attempt.mode != WriteMode::Script) {
+            session.get_view().add_numbered_rows(&self.engine, &mut script.basis);
+        }
         entry.is_recorded = (recorded.as_ref())
             .is_some_and(|script| attempt.mode != WriteMode::Checked || script.is_recorded());
         // A strict transaction that has outgrown its recording is kept as pages alone.
@@ -500,6 +510,18 @@ impl Replica {
 
 fn is_vacuum(statement: &Statement) -> bool {
     find_verb(&statement.sql) == Verb::Vacuum
+}
+
+impl View {
+    /// Adds to `basis` the rows of own writes that the view shows with their committed numbers.
+    pub(super) fn add_numbered_rows(&self, engine: &Engine, basis: &mut Option<Box<RowBasis>>) {
+        if self.progress.has_assumed_outcome {
+            let state = &engine.lock().state;
+            if self.is_current(state) {
+                state.add_numbered_rows(basis, self.progress.last_sequence + 1);
+            }
+        }
+    }
 }
 
 impl Session {

@@ -39,6 +39,9 @@ impl Engine {
 
     /// States in `token`, whose queries have run on `view`, which rows its rowids mean.
     pub(super) fn complete_token(&self, token: &mut ReadToken, view: &View) {
+        for query in token.queries.iter_mut().filter(|query| query.basis.is_some()) {
+            view.add_numbered_rows(self, &mut query.basis);
+        }
         for basis in token.queries.iter_mut().filter_map(|query| query.basis.as_mut()) {
             basis.view = ViewLsn::At(view.snapshot.id.lsn);
             let last_sequence = view.progress.last_sequence;

@@ -53,13 +53,15 @@ impl<'a> KeyLookup<'a> {
         self.sequencer.machine.lock().get_keys().trace_lineage(table, view_lsn)
     }
 
-    /// Returns the commit of the write `id`. One at or before `view_lsn` may be missed.
+    /// Returns the commit of the write `id`, with the numbers that it has assigned in sequential tables.
+    /// One at or before `view_lsn` may be missed.
     async fn find_commit(
         &self,
         id: TransactionId,
         view_lsn: Lsn,
-    ) -> Result<Option<(Lsn, KeyList)>> {
-        let copy_commit = |(lsn, list): (Lsn, &KeyList)| (lsn, list.clone());
+    ) -> Result<Option<(Lsn, KeyList, RowidSet)>> {
+        let copy_commit =
+            |(lsn, list, numbers): (Lsn, &KeyList, &RowidSet)| (lsn, list.clone(), numbers.clone());
         let mut commit = self.sequencer.machine.lock().find_pending_commit(id).map(copy_commit);
         if commit.is_none() {
             let reference = WriteRef { id, created_lsn: Some(view_lsn), is_supplied: false };
@@ -68,10 +70,11 @@ impl<'a> KeyLookup<'a> {
                 Err(error) if error.kind == ErrorKind::OutcomeUnknown => None,
                 lookup => lookup?.record,
             };
-            if let Some(OutcomeRecord { outcome: Outcome::Committed { .. }, lsn, keys, .. }) =
-                record
+            if let Some(OutcomeRecord {
+                outcome: Outcome::Committed { rows, .. }, lsn, keys, ..
+            }) = record
             {
-                commit = Some((lsn, keys.decode_list()?));
+                commit = Some((lsn, keys.decode_list()?, rows.list_sequential_numbers()));
             }
         }
         self.record_work(1 + count_memory_bytes(&commit) / 256).await;
@@ -166,7 +169,7 @@ impl RowView {
         for origin in &self.origins {
             if let RowSource::Write(id) = origin.source
                 && lineage.has_foreign_table()
-                && let Some((lsn, _)) = keys.find_commit(id, view_lsn).await?
+                && let Some((lsn, ..)) = keys.find_commit(id, view_lsn).await?
             {
                 lineage.add_own_commit(lsn);
             }
@@ -194,7 +197,7 @@ impl RowView {
             RowSource::Snapshot(lsn) => return Ok(Some((lsn, candidates.clone()))),
             RowSource::Write(id) => id,
         };
-        let Some((lsn, list)) = keys.find_commit(id, self.lsn.unwrap_or(0)).await? else {
+        let Some((lsn, list, numbers)) = keys.find_commit(id, self.lsn.unwrap_or(0)).await? else {
             return Ok(None);
         };
         if is_stated && list.coverage != KeyCoverage::Complete {
@@ -206,6 +209,11 @@ impl RowView {
             .filter(|set| is_stated || set.precision == KeyPrecision::Exact);
         let mut rowids = RowidSet::default();
         stored.for_each(|set| rowids.extend(candidates.intersect_set(&set.rowids).iter_ranges()));
+        // A view without the outcome has placeholders for these rows. It can have other rows under
+        // their numbers, also in a table that takes its keys from the sequential one.
+        if !is_stated {
+            numbers.iter_ranges().for_each(|range| rowids.remove_range(range));
+        }
         Ok(Some((lsn, rowids)))
     }
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::TableRowids;
-use crate::{Lsn, Result, TransactionId, limits::check_limit};
+use super::{RowidSet, TableRowids};
+use crate::{Lsn, Result, TransactionId, limits::check_limit, script::Rows};
 
 /// The limit on [`RowBasis::origins`].
 pub const MAX_ROW_ORIGIN_COUNT: usize = 4096;
@@ -42,8 +42,16 @@ pub enum ViewLsn {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowOrigin {
     pub source: RowSource,
-    /// `None` stands for all rows.
+    /// `None` stands for all rows, except those that a write has numbered at its commit.
     pub rowids: Option<TableRowids>,
+}
+
+impl Rows {
+    /// Returns the rowids of [`Self::sequential_rowids`], of all tables together.
+    pub fn list_sequential_numbers(&self) -> RowidSet {
+        let ranges = self.sequential_rowids.iter().map(|(_, range)| range);
+        ranges.filter(|range| !range.is_empty()).map(|range| range.start..=range.end - 1).collect()
+    }
 }
 
 /// Where a view has a row from, if not from its snapshot.
