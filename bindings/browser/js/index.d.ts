@@ -156,7 +156,7 @@ export interface RowConflict extends RowKey {
   isInsertedByThem: boolean;
   /** The row was deleted, and another has its key. `mine` applies the write to that row. */
   isReplaced: boolean;
-  cause: "assigned" | "side_effect" | "read" | "failed";
+  cause: "assigned" | "side_effect" | "read" | "failed" | "discardable";
   /** `base` is what this device saw, `mine` its latest edit, and `theirs` the current value. */
   columns: { name: string; base: Value; mine: Value; theirs: Value }[];
 }

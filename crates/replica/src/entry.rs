@@ -415,7 +415,13 @@ impl OutboxEntry {
         self.mark_refusals_unconfirmed();
         self.staged_bytes = 0;
         match self.state {
-            EntryState::Committed { .. } | EntryState::Unchanged { .. } => return false,
+            EntryState::Unchanged { .. } => return false,
+            // The new volume may lack the commit, and the entry is then its only copy.
+            EntryState::Committed { .. } => {
+                let message = "the volume was replaced after this write committed, and may lack it";
+                self.state = EntryState::Unknown(Error { message: message.to_owned(), ..error });
+                (self.rows, self.is_reported) = (None, false);
+            }
             EntryState::Discarding => {
                 self.reference = WriteRef { created_lsn, is_supplied: true, ..self.reference };
             }

@@ -69,6 +69,9 @@ impl OutboxEntry {
     /// Like [`Self::detach_from_volume`], for a volume that was restored to `last_lsn`.
     pub(crate) fn detach_from_lost_commits(&mut self, last_lsn: Lsn) -> bool {
         let is_lost = self.get_applied_lsn() > Some(last_lsn);
+        if !is_lost && self.get_applied_lsn().is_some() {
+            return false;
+        }
         let is_cancelled = is_lost || (self.is_undecided() && self.state != EntryState::Discarding);
         if is_cancelled {
             let cause = if is_lost {
