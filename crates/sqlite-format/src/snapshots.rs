@@ -4,6 +4,7 @@
 //! The pages are untrusted: the work is bounded by their number, and malformed ones give
 //! [`Failure::Malformed`].
 
+mod definition;
 mod schema;
 mod tree;
 

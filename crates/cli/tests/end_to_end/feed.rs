@@ -1,6 +1,7 @@
 //! The change feed. Applying it to plain SQLite must reproduce every snapshot.
 
 mod copy;
+mod schemas;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

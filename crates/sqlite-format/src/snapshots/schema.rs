@@ -8,7 +8,7 @@ use lazypage_core::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Database, Failure, PageSource};
+use super::{Database, Failure, PageSource, definition::keeps_stored_columns};
 use crate::{cells::PageNumber, header::HEADER_BYTES};
 
 /// A larger schema counts as [`Failure::TooLarge`].
@@ -118,8 +118,8 @@ impl Schema {
     /// Returns the changes from this schema to `new`, and its stored tables.
     ///
     /// A table continues one with the same definition. Unless `is_replaced` holds for its name, it also
-    /// continues one with its row of `sqlite_schema` and its root, as after ALTER TABLE. Any other table
-    /// counts as created, and one that is not continued as dropped.
+    /// continues one with its row of `sqlite_schema` and its root, if ALTER TABLE has only renamed or
+    /// appended columns. Any other table counts as created, and one that is not continued as dropped.
     pub fn compare_entries<'a>(
         &'a self,
         new: &'a Self,
@@ -145,7 +145,10 @@ impl Schema {
             let position = (entry.rowid, entry.root);
             if entry.is_stored_table()
                 && !is_replaced(&entry.object.name)
-                && by_position.get(&position).is_some_and(|old| old.is_stored_table())
+                && by_position.get(&position).is_some_and(|old| {
+                    old.is_stored_table()
+                        && keeps_stored_columns(&old.object.sql, &entry.object.sql)
+                })
             {
                 *old = by_position.remove(&position);
             }

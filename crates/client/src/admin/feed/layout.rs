@@ -50,6 +50,8 @@ fn convert_value(value: ValueRef<'_>) -> Value {
 /// Returns a database whose only table has the definition `sql`, and one record of one field.
 fn open_table(name: &str, sql: &str, has_rowids: bool) -> Result<Connection> {
     let connection = Connection::open_in_memory()?;
+    // Opening a key needs its collations, although no statement here compares two values.
+    connection.collation_needed(|connection, name| connection.create_collation(name, str::cmp))?;
     let options = if has_rowids { "" } else { "WITHOUT ROWID" };
     let constraint = if has_rowids { "" } else { "PRIMARY KEY" };
     connection.execute_batch(&format!(
@@ -73,6 +75,20 @@ impl TableLayout {
             }
             Ok(())
         })?;
+        let mut key_index_name = None::<String>;
+        connection.pragma(Some("main"), "index_list", &table, |row| {
+            if row.get::<_, String>("origin")? == "pk" {
+                key_index_name = Some(row.get("name")?);
+            }
+            Ok(())
+        })?;
+        // The other automatic indexes have no b-tree in this database.
+        let source = match key_index_name.as_ref().filter(|_| !has_rowids) {
+            Some(name) => {
+                format!("{} INDEXED BY {}", quote_identifier(&table), quote_identifier(name))
+            }
+            None => format!("{} NOT INDEXED", quote_identifier(&table)),
+        };
         let (mut columns, mut key_ranks) = (Vec::new(), Vec::new());
         connection.pragma(Some("main"), "table_xinfo", &table, |row| {
             // 2 is a generated column that is not stored.
@@ -81,8 +97,7 @@ impl TableLayout {
             }
             let name: String = row.get("name")?;
             let read_default = || {
-                let sql =
-                    format!("SELECT {} FROM {}", quote_identifier(&name), quote_identifier(&table));
+                let sql = format!("SELECT {} FROM {source}", quote_identifier(&name));
                 connection.query_row(&sql, [], |row| row.get_ref(0).map(convert_value))
             };
             let rank: i64 = row.get("pk")?;
@@ -101,13 +116,6 @@ impl TableLayout {
         if columns.is_empty() {
             return Err(rusqlite::Error::InvalidQuery);
         }
-        let mut key_index_name = None::<String>;
-        connection.pragma(Some("main"), "index_list", &table, |row| {
-            if row.get::<_, String>("origin")? == "pk" {
-                key_index_name = Some(row.get("name")?);
-            }
-            Ok(())
-        })?;
         if let Some(index_name) = key_index_name.as_ref().filter(|_| !has_rowids) {
             connection.pragma(Some("main"), "index_xinfo", index_name, |row| {
                 let (field_index, name): (u32, String) = (row.get("seqno")?, row.get("name")?);
@@ -125,9 +133,8 @@ impl TableLayout {
         })
     }
 
-    /// Returns the key and the columns of `record`. Without a primary key, or with a NULL in it, the
-    /// key is the rowid.
-    pub fn decode_row(&self, mut record: StoredRecord) -> (Row, Row) {
+    /// Returns the primary key and the columns of `record`. A key that contains a NULL counts as absent.
+    pub fn decode_row(&self, mut record: StoredRecord) -> (Option<Row>, Row) {
         let read_column = |column: &Column| {
             let field = record.values.get_mut(column.field_index);
             let value = match field.map(|field| std::mem::replace(field, Value::Null)) {
@@ -143,9 +150,23 @@ impl TableLayout {
             row[self.key_indexes[0]].1 = record.rowid.into();
         }
         let key: Row = self.key_indexes.iter().map(|&index| row[index].clone()).collect();
-        match key.is_empty() || key.iter().any(|(_, value)| *value == Value::Null) {
-            true => (vec![("rowid".into(), record.rowid.into())], row),
-            false => (key, row),
+        let is_unique = !key.is_empty() && key.iter().all(|(_, value)| *value != Value::Null);
+        (is_unique.then_some(key), row)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_is_read_beside_a_covering_index_and_an_unknown_collation() {
+        for options in ["", "WITHOUT ROWID"] {
+            let sql = format!(
+                "CREATE TABLE part(code TEXT COLLATE custom PRIMARY KEY, note, site DEFAULT 7 UNIQUE) {options}"
+            );
+            let layout = TableLayout::parse(&sql, options.is_empty()).unwrap();
+            assert_eq!(layout.columns[2].default, Value::Integer(7), "{sql}");
         }
     }
 }

@@ -130,13 +130,13 @@ impl CommitDecoder {
         Ok(commits)
     }
 
-    /// Returns the rowid, the key and the columns of each record, unless the definition is malformed.
+    /// Returns the rowid, the primary key and the columns of each record, unless the definition is malformed.
     #[allow(clippy::type_complexity, reason = "only `pair_records` uses the tuple")]
     fn decode_rows(
         &mut self,
         StoredRecords { definition_index, records }: StoredRecords,
         definitions: &[String],
-    ) -> Result<Option<Vec<(Option<i64>, (Row, Row))>>> {
+    ) -> Result<Option<Vec<(Option<i64>, (Option<Row>, Row))>>> {
         let Some(first) = records.first() else { return Ok(Some(Vec::new())) };
         let sql = definitions.get(definition_index);
         let sql =
@@ -165,11 +165,17 @@ impl CommitDecoder {
             return Ok(None);
         };
         let (table, operation) = (Arc::<str>::from(table.name), ChangeOperation::Delete);
-        let encode_key =
-            |key: &Row| encode_value(&Vec::from_iter(key.iter().map(|(_, value)| value)));
+        // Returns the identity of a row and its key. A rowid never equals a primary key with that value.
+        let identify_row = |primary_key: Option<Row>, rowid: Option<i64>| {
+            let is_rowid = primary_key.is_none();
+            let key = primary_key.unwrap_or_else(|| vec![("rowid".into(), rowid.into())]);
+            let values = encode_value(&Vec::from_iter(key.iter().map(|(_, value)| value)));
+            ((is_rowid, values), key)
+        };
         let (mut changes, mut indexes) = (Vec::new(), HashMap::new());
         for (rowid, (key, row)) in old_rows {
-            indexes.insert(encode_key(&key), changes.len());
+            let (identity, key) = identify_row(key, rowid);
+            indexes.insert(identity, changes.len());
             changes.push(RowChange {
                 table: table.clone(),
                 operation,
@@ -180,7 +186,8 @@ impl CommitDecoder {
             });
         }
         for (rowid, (key, row)) in new_rows {
-            let (index, operation) = (indexes.remove(&encode_key(&key)), ChangeOperation::Insert);
+            let (identity, key) = identify_row(key, rowid);
+            let (index, operation) = (indexes.remove(&identity), ChangeOperation::Insert);
             let change = RowChange {
                 table: table.clone(),
                 operation,
