@@ -21,7 +21,7 @@ pub mod tokens;
 mod value;
 pub mod write_set;
 
-pub use accesses::{ScriptAccesses, TableAccess, TablePart};
+pub use accesses::{RowInputs, ScriptAccesses, TableAccess, TablePart};
 pub use conflict::{Conflict, ConflictKind};
 pub use derived::{ColumnSet, Derivation, DerivedKind, RowRole, StatementDerivation};
 pub use effects::{

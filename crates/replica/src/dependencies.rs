@@ -2,10 +2,11 @@
 //!
 //! A write depends on an earlier one if it uses a key that the earlier one wrote. The runner derives
 //! the keys, from the cells and ids of a recording. Requirements are transitive, so a search stops
-//! at the first entry that depends on the rest.
+//! at the first entry that depends on the rest. `provisional.rs` adds what the keys do not show.
 
 mod failures;
 mod graph;
+mod names;
 mod provisional;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,8 @@ pub(crate) struct Footprint {
     pub has_placeholder: bool,
     /// Whether it and all earlier queued writes had their keys when its requirements were derived.
     pub has_final_requirements: bool,
+    /// Whether its accesses are not listed, and its SQL has a query.
+    pub has_unlisted_query: bool,
 }
 
 /// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid
@@ -76,7 +79,13 @@ impl Footprint {
 
     /// Returns whether the write has written one of `keys`, which are ascending.
     fn has_written(&self, keys: &[u64]) -> bool {
-        self.written_keys.iter().any(|(key, _)| keys.binary_search(key).is_ok())
+        self.iterate_written(keys).next().is_some()
+    }
+
+    /// Iterates over those of the ascending `keys` that the write has written.
+    fn iterate_written(&self, keys: &[u64]) -> impl Iterator<Item = u64> {
+        let written = self.written_keys.iter().map(|(key, _)| *key);
+        written.filter(|key| keys.binary_search(key).is_ok())
     }
 
     pub fn count_memory_bytes(&self) -> usize {

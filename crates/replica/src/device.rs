@@ -120,6 +120,7 @@ pub struct Device {
     /// See [`UploadStatus`].
     isolated_sequence: u64,
     unrecordable_sequence: u64,
+    device_recorded_sequence: u64,
     /// A task has tried to give the entries up to this sequence their keys.
     keyed_sequence: u64,
     /// Every later entry was submitted online.
@@ -173,6 +174,7 @@ impl Device {
             access: None,
             isolated_sequence: 0,
             unrecordable_sequence: 0,
+            device_recorded_sequence: 0,
             keyed_sequence: 0,
             is_task_keying: false,
             needs_recording_task: false,
@@ -252,6 +254,7 @@ impl Device {
             has_chunks: &|entry| self.pages.is_staged(entry),
             isolated_sequence: self.isolated_sequence,
             unrecordable_sequence: self.unrecordable_sequence,
+            device_recorded_sequence: self.device_recorded_sequence,
             is_sync_arriving: self.is_sync_arriving(),
             max_dependent_count: self.window.max_dependent_count,
             max_write_count: self.window.max_write_count,

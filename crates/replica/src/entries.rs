@@ -54,6 +54,8 @@ pub(crate) struct Index {
     pub keyless: BTreeSet<u64>,
     /// The queued entries whose requirements may be incomplete.
     pub provisional: BTreeSet<u64>,
+    /// The entries for which [`OutboxEntry::has_unkeyed_dependencies`].
+    pub with_unkeyed_dependencies: BTreeSet<u64>,
     /// The live entries that may change the schema.
     pub schema_changes: BTreeSet<u64>,
     pub discarding: BTreeSet<u64>,
@@ -96,6 +98,7 @@ impl Index {
             (&mut self.unreported, is_failure && !entry.is_reported),
             (&mut self.keyless, entry.needs_keys()),
             (&mut self.provisional, entry.is_queued() && !entry.footprint.has_final_requirements),
+            (&mut self.with_unkeyed_dependencies, entry.has_unkeyed_dependencies()),
             (
                 &mut self.schema_changes,
                 entry.is_live() && entry.accesses == ScriptAccesses::Unknown,

@@ -332,11 +332,12 @@ impl ReplicaState {
         entry.set_script(script);
         self.complete_entry(&mut entry, seen_ids)?;
         entry.is_sent = is_sent;
-        self.block_if_requirement_failed(&mut entry);
-        let is_live = entry.is_live();
+        let (error, is_live) = (self.find_blocking_error(&entry), entry.is_live());
         self.ledger.append_change(Change::EntryStored(Box::new(entry)));
-        if !is_live {
-            self.cancel_dependents(id);
+        match error {
+            Some(error) => _ = self.cancel_entry(id, error),
+            None if !is_live => self.cancel_dependents(id),
+            None => {}
         }
         Ok(())
     }

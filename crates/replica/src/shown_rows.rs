@@ -185,46 +185,51 @@ impl OutboxEntry {
 impl ReplicaState {
     /// Returns the guards of the writes `batch`, which follow those `in_flight`. `is_recorded_on`
     /// says whether the server derives the requirements of the write at an index on an earlier one.
+    /// The writes with the sequences `unreadable` may depend on any earlier one.
     pub(crate) fn list_guards(
         &self,
         in_flight: &[&OutboxEntry],
         batch: &[&OutboxEntry],
+        unreadable: &BTreeSet<u64>,
         is_recorded_on: impl Fn(u16, &OutboxEntry) -> bool,
     ) -> Vec<WriteGuard> {
         let is_candidate = |entry: &OutboxEntry| entry.is_queued();
-        let has_provisional = batch.iter().any(|it| !it.footprint.has_final_requirements);
+        let has_provisional = (batch.iter())
+            .any(|it| !it.footprint.has_final_requirements || it.has_unkeyed_dependencies());
         let named_values = Vec::from_iter(batch.iter().map(|later| {
             std::cell::LazyCell::new(|| {
-                NamedValues::new(
-                    &self.load_script_skeleton(later).ok().flatten().unwrap_or_default(),
-                )
+                Some(NamedValues::new(&self.load_script_skeleton(later).ok()?.unwrap_or_default()))
             })
         }));
         let mut guards = Vec::new();
         for earlier in in_flight.iter().chain(batch).filter(|entry| is_candidate(entry)) {
             let may_differ = earlier.reference.is_supplied || !earlier.has_exact_local_run();
             let has_unsure_rows = may_differ && !earlier.shown_rows.is_empty();
-            if !has_unsure_rows && !has_provisional {
+            if !has_unsure_rows && !has_provisional && !earlier.has_unkeyed_dependencies() {
                 continue;
             }
             let has_random_keys = earlier.shown_rows.iter().any(has_random_key);
-            let (writes, mut guard) = (PossibleWrites::from_entry(earlier), None);
+            let writes = PossibleWrites::from_entry(earlier, self.is_claimed(earlier.get_id()));
+            let mut guard = None;
             for ((index, later), values) in (0..).zip(batch).zip(&named_values) {
                 if later.sequence <= earlier.sequence || !is_candidate(later) {
                     continue;
                 }
                 let mut required = later.requirements.iterate_sequences().peekable();
                 let may_depend = required.peek().is_some();
-                let rows: Vec<_> = match has_unsure_rows && (may_depend || has_random_keys) {
-                    true => (values.iterate_named_rows(earlier, later))
+                let may_name_rows = has_unsure_rows && (may_depend || has_random_keys);
+                let rows: Vec<_> = match may_name_rows.then(|| values.as_ref()) {
+                    Some(Some(values)) => (values.iterate_named_rows(earlier, later))
                         .filter(|row| may_depend || has_random_key(row))
                         .collect(),
-                    false => Vec::new(),
+                    // A script that cannot be read may name any of them.
+                    Some(None) => earlier.shown_rows.iter().collect(),
+                    None => Vec::new(),
                 };
-                let is_provisional = !later.footprint.has_final_requirements
-                    && writes.may_be_required_by(later)
-                    && !required.any(|sequence| sequence == earlier.sequence)
-                    && !is_recorded_on(index, earlier);
+                let is_provisional = !required.any(|sequence| sequence == earlier.sequence)
+                    && (writes.is_order_relevant(later)
+                        || unreadable.contains(&later.sequence)
+                        || (writes.may_be_required_by(later) && !is_recorded_on(index, earlier)));
                 if is_provisional || !rows.is_empty() {
                     let guard = guard.get_or_insert_with(|| WriteGuard {
                         first_index: index,
@@ -266,7 +271,8 @@ impl ReplicaState {
                     Ok(Some(script)) => (NamedValues::new(&script)
                         .iterate_named_rows(applied, later))
                     .any(|row| (is_dependent || has_random_key(row)) && void_rows.contains(row)),
-                    _ => is_dependent,
+                    Ok(None) => is_dependent,
+                    Err(_) => true,
                 }
         };
         for user in self.iterate_entries().filter(names_void_row).cloned().collect::<Vec<_>>() {

@@ -86,6 +86,9 @@ pub(crate) struct UploadStatus<'a> {
     pub isolated_sequence: u64,
     /// The device has failed to record the entries up to this sequence, so the server does.
     pub unrecordable_sequence: u64,
+    /// The server has failed to record an entry after the earlier writes, so the device records those up
+    /// to this sequence.
+    pub device_recorded_sequence: u64,
     /// Whether a sync that follows an outcome is on its way.
     pub is_sync_arriving: bool,
     /// See [`crate::window::WriteWindow`].
@@ -272,6 +275,7 @@ impl ReplicaState {
             None => self.iterate_live_entries().next().map(|entry| entry.sequence),
         };
         let is_possible = !has_overtaken
+            && first_unrecorded.is_none_or(|it| it.sequence > status.device_recorded_sequence)
             && first_sequence.is_none_or(status.permits_prelude)
             && !has_later_commit
             && batch.iter().any(|entry| entry.sequence == last.sequence)
@@ -340,10 +344,10 @@ impl ReplicaState {
 
     /// Returns the guards of `batch`.
     pub(crate) fn build_guards(&mut self, batch: &Batch) -> Vec<WriteGuard> {
-        self.refresh_requirements();
+        let unreadable = self.refresh_requirements();
         let [in_flight, entries] = [&batch.in_flight_ids, &batch.ids]
             .map(|ids| Vec::from_iter(ids.iter().filter_map(|&id| self.find_entry(id))));
-        self.list_guards(&in_flight, &entries, |index, earlier| {
+        self.list_guards(&in_flight, &entries, &unreadable, |index, earlier| {
             batch.record_indexes.contains(&index)
                 && (!batch.record_prelude.is_empty() || batch.ids.contains(&earlier.get_id()))
         })

@@ -29,6 +29,11 @@ impl PendingPages {
         }
     }
 
+    /// Adds `pages` without a version, so that they are neither pruned nor counted.
+    pub fn replace_pages(&mut self, pages: Vec<(PageIndex, Bytes)>) {
+        self.pages.extend(pages.into_iter().map(|(index, page)| (index, (u64::MAX, page))));
+    }
+
     /// Removes the pages of the first `applied_count` writes.
     pub fn prune_pages(&mut self, applied_count: u64) {
         while let Some((count, index, size)) =

@@ -21,6 +21,19 @@ pub enum TablePart {
 /// A table, by [`hash_name`](super::hash_name), and a part of it.
 pub type TableAccess = (ShortHash, TablePart);
 
+/// The reads of a write that the keys of its changed rows do not cover. Both lists are ascending.
+///
+/// `UPDATE job SET total = total + 1 WHERE id = 7` has none, because it reads only the row that it changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowInputs {
+    /// What can make it change other rows, or store other values, if an earlier write is missing.
+    pub searched: Vec<TableAccess>,
+    /// What a later write must not change before this one has run, such as the source of a copy.
+    pub copied: Vec<TableAccess>,
+    /// Whether it assigns a column of a PRIMARY KEY or UNIQUE constraint.
+    pub assigns_key: bool,
+}
+
 /// The accesses of a write, including those of its views, triggers, foreign keys and read token.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum ScriptAccesses {
@@ -29,8 +42,17 @@ pub enum ScriptAccesses {
     Unknown,
     /// It may access any row, and does not change the schema.
     AnyRows,
-    /// Both lists are ascending.
-    Listed { read: Vec<TableAccess>, written: Vec<TableAccess> },
+    /// Both lists are ascending. Release 0.4.0 has stored no `inputs`, so all of `read` counts.
+    Listed { read: Vec<TableAccess>, written: Vec<TableAccess>, inputs: Option<RowInputs> },
+}
+
+/// Adds the accesses `added` to the ascending `list`.
+fn merge_accesses(list: &mut Vec<TableAccess>, added: &[TableAccess]) {
+    for access in added {
+        if let Err(index) = list.binary_search(access) {
+            list.insert(index, *access);
+        }
+    }
 }
 
 fn has_overlap(left: &[TableAccess], right: &[TableAccess]) -> bool {
@@ -43,12 +65,48 @@ fn has_overlap(left: &[TableAccess], right: &[TableAccess]) -> bool {
 
 impl ScriptAccesses {
     /// The accesses of a write without statements.
-    pub const EMPTY: Self = Self::Listed { read: Vec::new(), written: Vec::new() };
+    pub const EMPTY: Self = Self::Listed {
+        read: Vec::new(),
+        written: Vec::new(),
+        inputs: Some(RowInputs { searched: Vec::new(), copied: Vec::new(), assigns_key: false }),
+    };
+
+    /// Returns [`RowInputs::searched`] and [`RowInputs::copied`], unless it may read anything.
+    pub fn get_inputs(&self) -> Option<(&[TableAccess], &[TableAccess])> {
+        let Self::Listed { read, inputs, .. } = self else { return None };
+        Some(inputs.as_ref().map_or((read, read), |inputs| (&inputs.searched, &inputs.copied)))
+    }
+
+    /// Returns whether this write searches something that `earlier` writes.
+    pub fn may_search_writes_of(&self, earlier: &Self) -> bool {
+        match (self.get_inputs(), earlier) {
+            (Some((searched, _)), Self::Listed { written, .. }) => has_overlap(searched, written),
+            (Some((searched, _)), _) => !searched.is_empty(),
+            (None, Self::Listed { written, .. }) => !written.is_empty(),
+            (None, _) => true,
+        }
+    }
+
+    /// Returns whether this write changes something that `earlier` copies. A statement that only adds
+    /// rows counts if `includes_inserts`.
+    pub fn may_change_inputs_of(&self, earlier: &Self, includes_inserts: bool) -> bool {
+        let copied = earlier.get_inputs().map(|(_, copied)| copied);
+        let Self::Listed { written, .. } = self else { return copied != Some(&[]) };
+        let mut changes =
+            written.iter().filter(|it| includes_inserts || it.1 != TablePart::NewRows);
+        changes.any(|change| copied.is_none_or(|copied| has_overlap(copied, &[*change])))
+    }
+
+    /// Returns whether it can store a value of a key, in a new or an existing row.
+    pub fn may_store_key(&self) -> bool {
+        self.may_create_key()
+            || matches!(self, Self::Listed { inputs: Some(inputs), .. } if inputs.assigns_key)
+    }
 
     /// Returns whether this write can read or overwrite something that `other` writes.
     pub fn may_use_writes_of(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Listed { read, written }, Self::Listed { written: other_written, .. }) => {
+            (Self::Listed { read, written, .. }, Self::Listed { written: other_written, .. }) => {
                 has_overlap(read, other_written) || has_overlap(written, other_written)
             }
             (_, Self::Listed { written, .. }) => !written.is_empty(),
@@ -58,7 +116,8 @@ impl ScriptAccesses {
 
     /// Returns whether this write can change or reference a row that `other` inserts.
     pub fn may_use_rows_stored_by(&self, other: &Self) -> bool {
-        let (Self::Listed { read, written }, Self::Listed { written: stored, .. }) = (self, other)
+        let (Self::Listed { read, written, .. }, Self::Listed { written: stored, .. }) =
+            (self, other)
         else {
             return other.may_create_key();
         };
@@ -84,7 +143,7 @@ impl ScriptAccesses {
 
     /// Returns whether it can read or write `table`.
     pub fn may_access_table(&self, table: ShortHash) -> bool {
-        let Self::Listed { read, written } = self else { return true };
+        let Self::Listed { read, written, .. } = self else { return true };
         read.iter().chain(written).any(|access| access.0 == table)
     }
 
@@ -103,18 +162,19 @@ impl ScriptAccesses {
     /// Adds the accesses of `other`.
     pub fn add_accesses(&mut self, other: &Self) {
         let (
-            Self::Listed { read, written },
-            Self::Listed { read: more_read, written: more_written },
-        ) = (&mut *self, other)
+            Self::Listed { read, written, inputs },
+            Self::Listed { read: more_read, written: more_written, inputs: more_inputs },
+            Some((searched, copied)),
+        ) = (&mut *self, other, other.get_inputs())
         else {
             return *self = Self::Unknown;
         };
-        for (list, added) in [(read, more_read), (written, more_written)] {
-            for access in added {
-                if let Err(index) = list.binary_search(access) {
-                    list.insert(index, *access);
-                }
-            }
+        merge_accesses(read, more_read);
+        merge_accesses(written, more_written);
+        if let Some(inputs) = inputs {
+            merge_accesses(&mut inputs.searched, searched);
+            merge_accesses(&mut inputs.copied, copied);
+            inputs.assigns_key |= more_inputs.as_ref().is_some_and(|it| it.assigns_key);
         }
     }
 }

@@ -87,6 +87,27 @@ pub fn compute_bytes_key(bytes: &[u8]) -> u64 {
     number.flatten().map_or_else(|| xxh3_64_with_seed(&prefix, 3), compute_number_key)
 }
 
+/// Returns the key of `value`, unless it is NULL.
+pub fn compute_stated_key(value: &Value) -> Option<u64> {
+    match value {
+        Value::Null => None,
+        Value::Integer(integer) => Some(compute_number_key(*integer as f64)),
+        Value::Real(real) => Some(compute_number_key(*real)),
+        Value::Text(text) => Some(compute_bytes_key(text.as_bytes())),
+        Value::Blob(bytes) | Value::NonUtf8Text(bytes) => Some(compute_bytes_key(bytes)),
+    }
+}
+
+/// Returns the key which says that the written `value_key` is only one column of a composite key.
+pub fn compute_part_key(value_key: u64) -> u64 {
+    xxh3_64_with_seed(&value_key.to_le_bytes(), 4)
+}
+
+/// Returns the key which says that `other_key` is another column of the composite key of `value_key`.
+pub fn compute_pair_key(value_key: u64, other_key: u64) -> u64 {
+    xxh3_64_with_seed(&other_key.to_le_bytes(), compute_part_key(value_key))
+}
+
 /// Iterates over the decimal numbers in `text` that are as long as a rowid or a placeholder.
 pub fn find_long_integers(text: &[u8]) -> impl Iterator<Item = i64> {
     let is_same_number =

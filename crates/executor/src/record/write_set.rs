@@ -7,11 +7,12 @@ use std::collections::HashMap;
 use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::write_set::{
     ReliedKeys, VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key,
-    compute_rowid_key, find_rowid_keys, sort_keys,
+    compute_pair_key, compute_part_key, compute_rowid_key, find_rowid_keys, sort_keys,
 };
 use lazypage_core::script::{AssignedRowid, TableRowids, Value, WriteSet};
 use lazypage_patched_sqlite::ValueRef;
 use lazypage_patched_sqlite::authorizer::Accesses;
+use lazypage_sqlite_format::unquote_token;
 use row_changes::RowChangeRecorder;
 pub use row_changes::Target;
 use xxhash_rust::xxh3::xxh3_64;
@@ -87,6 +88,10 @@ pub struct WriteSetRecorder {
     relied_keys: ReliedKeys,
     written_keys: Vec<u64>,
     used_keys: Vec<u64>,
+    /// The written keys that are only one column of a composite key.
+    part_keys: Vec<u64>,
+    /// The table and name of each column that the current statement's own text reads in rows that it updates.
+    read_columns: Vec<(String, String)>,
     /// By table key.
     change_counts: HashMap<u64, usize>,
     /// Of each table that a statement reads or writes.
@@ -108,6 +113,11 @@ impl WriteSetRecorder {
     pub fn begin_statement(&mut self, sql: &str, arguments: &[&Value], accesses: &Accesses) {
         self.native_rowids.clear();
         add_rowid_keys(&mut self.used_keys, sql, arguments.iter().copied());
+        let is_own_read = |(table, column): &&(String, String)| {
+            accesses.assigned_columns.contains_key(table)
+                && tokenize(sql).any(|it| unquote_token(it.text).eq_ignore_ascii_case(column))
+        };
+        self.read_columns = accesses.read_columns.iter().filter(is_own_read).cloned().collect();
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
         self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
         let renamed_table = (accesses.altered_table.as_ref())
@@ -155,6 +165,7 @@ impl WriteSetRecorder {
         if *count < MAX_KEYED_CHANGE_COUNT {
             self.add_row_keys(event, table_key);
             self.add_value_keys(event, table_key, allocated_rowid.is_some());
+            self.add_unique_keys(event);
         }
         if let Some(old) = &event.old
             && !event.table.is_identified_by_key(&old.values)
@@ -180,7 +191,14 @@ impl WriteSetRecorder {
             self.written_keys.extend(old_key.into_iter().chain(new_key));
         }
         for (index, column) in table.columns.iter().enumerate() {
-            if is_same_row && !event.is_assigned(index) {
+            // After `SET a = b`, an assignment of `b` must neither be missing nor come first.
+            let is_read = |(name, read): &(String, String)| {
+                event.is_direct
+                    && !column.is_primary_key
+                    && *read == column.name
+                    && *name == table.name
+            };
+            if is_same_row && !event.is_assigned(index) && !self.read_columns.iter().any(is_read) {
                 continue;
             }
             let cell_key = old_key.map(|key| compute_cell_key(key, &column.name));
@@ -227,6 +245,38 @@ impl WriteSetRecorder {
         }
     }
 
+    /// Writes one value of each unique key that the change creates. A row that refers to that key without
+    /// a foreign key stores all its values, and so uses this one.
+    fn add_unique_keys(&mut self, event: &RowEvent<'_>) {
+        let (table, Some(new), true) = (event.table, &event.new, event.is_direct) else { return };
+        for columns in &table.unique_keys {
+            let is_changed = |&index: &usize| {
+                event.old.as_ref().is_none_or(|old| old.values[index] != new.values[index])
+            };
+            let has_reference =
+                |index| table.references.iter().any(|reference| reference.column == Some(index));
+            // An integer is the most likely to equal an unrelated value.
+            let own_columns = columns.iter().copied().filter(|index| !has_reference(*index));
+            let selected =
+                own_columns.max_by_key(|index| !matches!(new.values[*index], ValueRef::Integer(_)));
+            let find_key = |index: usize| compute_value_key(new.values[index]);
+            let Some(value_key) =
+                selected.and_then(find_key).filter(|_| columns.iter().any(is_changed))
+            else {
+                continue;
+            };
+            let mut other_columns =
+                columns.iter().copied().filter(|index| Some(*index) != selected);
+            match other_columns.find_map(find_key) {
+                Some(other_key) => {
+                    self.part_keys.push(value_key);
+                    self.written_keys.push(compute_pair_key(value_key, other_key));
+                }
+                None => self.written_keys.push(value_key),
+            }
+        }
+    }
+
     /// `reserved_keys` are those of the script's own rowids.
     pub fn into_write_set(mut self, reserved_keys: Vec<u64>, has_placeholder: bool) -> WriteSet {
         // The keys of a large write are incomplete, so it uses every row of its tables.
@@ -235,6 +285,12 @@ impl WriteSetRecorder {
         }
         self.used_keys.extend(self.table_keys.into_iter().chain([VOLUME_KEY]));
         self.written_keys.extend(reserved_keys);
+        if !self.part_keys.is_empty() {
+            self.written_keys.sort_unstable();
+            self.part_keys.retain(|key| self.written_keys.binary_search(key).is_err());
+            self.written_keys
+                .extend(self.part_keys.iter().flat_map(|it| [*it, compute_part_key(*it)]));
+        }
         let (row_changes, mut details) = self.row_changes.into_lists();
         details.relied_keys = self.relied_keys;
         let is_complete = details.statements.iter().all(|it| it.has_primary_changes);

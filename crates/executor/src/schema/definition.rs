@@ -61,6 +61,8 @@ impl TableDefinition {
             foreign_key_indexes: BTreeMap::new(),
             generated_columns: HashMap::new(),
         };
+        definition.table.unique_keys = load_unique_keys(handle, &definition.table)?;
+        definition.table.has_conflict_clause = has_keyword("CONFLICT");
         if has_keyword("AS") {
             definition.generated_columns = parse_generated_columns(&entry.sql);
         }
@@ -150,6 +152,22 @@ pub fn load_table(handle: &Handle, name: &str, entry: &CatalogEntry) -> Result<T
         rowid_alias,
         ..Table::default()
     })
+}
+
+/// Returns [`Table::unique_keys`]. They omit the rowid, expressions and generated columns.
+fn load_unique_keys(handle: &Handle, table: &Table) -> Result<Vec<Vec<usize>>> {
+    let mut keys = Vec::new();
+    let sql = format!("PRAGMA main.index_list({})", quote_identifier(&table.name));
+    for row in handle.query_rows(&sql)? {
+        let [_, Value::Text(index_name), Value::Integer(1), ..] = &row[..] else { continue };
+        let sql = format!("PRAGMA main.index_info({})", quote_identifier(index_name));
+        let find_column = |row: &Vec<Value>| match row.get(2)? {
+            Value::Text(name) => table.find_stored_column(name)?,
+            _ => None,
+        };
+        keys.push(handle.query_rows(&sql)?.iter().filter_map(find_column).collect());
+    }
+    Ok(keys)
 }
 
 /// `INTEGER PRIMARY KEY DESC` is not an alias of the rowid, and has an index of its own.

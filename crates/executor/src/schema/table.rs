@@ -85,6 +85,10 @@ pub struct Table {
     /// Without the rowid's alias, which is tracked as the rowid, and without generated columns.
     pub columns: Vec<Column>,
     pub key_column_count: usize,
+    /// The indexes in `columns` of each UNIQUE constraint or index, and of a primary key that is not the rowid.
+    pub unique_keys: Vec<Vec<usize>>,
+    /// Whether its definition has an ON CONFLICT clause.
+    pub has_conflict_clause: bool,
     pub has_rowid: bool,
     /// The column that is another name for the rowid.
     pub rowid_alias: Option<String>,

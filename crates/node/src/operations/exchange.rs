@@ -97,7 +97,7 @@ pub async fn run_exchange(
         record_lsn,
         record_prelude,
         record_equivalent_lsn,
-        guards,
+        mut guards,
         device_time_ms,
         retry_ages,
     } = exchange;
@@ -182,7 +182,8 @@ pub async fn run_exchange(
                 )
                 .await
             {
-                let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
+                let record =
+                    record_writes(&writer, &mut loaded_writes, &record_indexes, base, &mut guards);
                 recordings = Box::pin(record).await?;
             }
             loaded_writes.drain(..decisions.len());

@@ -3,8 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error, script::Script,
-    wire::WriteRef,
+    Error, ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error,
+    script::Script,
+    wire::{WriteGuard, WriteRef},
 };
 use lazypage_executor::RunOptions;
 use lazypage_sequencer::{Disposition, TicketUse};
@@ -147,12 +148,14 @@ async fn is_recording_needed(
 }
 
 /// Records the `writes` at `indexes` on `base`, each with the earlier writes applied. Each then
-/// requires those of them whose rows it uses, as it would on the device.
+/// requires those of them whose rows it uses, as it would on the device. An earlier write whose run
+/// fails has no keys, so it gets one of `guards` instead.
 pub async fn record_writes(
     writer: &Writer<'_>,
     writes: &mut [LoadedWrite],
     indexes: &[u16],
     base: RecordingBase,
+    guards: &mut Vec<WriteGuard>,
 ) -> Result<Recordings> {
     let (context, volume_id) = (writer.context, writer.volume_id);
     // For each script: its reference if it has no outcome, and its index if it is to be recorded.
@@ -186,7 +189,7 @@ pub async fn record_writes(
         };
         record_scripts(context, view, &scripts, get_purpose).await
     };
-    let results = match record.await {
+    let (results, overflow) = match record.await {
         // This may be a late duplicate, whose device has recorded the writes itself and moved on.
         Err(error) if error.kind == ErrorKind::SnapshotExpired => {
             for index in steps.iter().filter_map(|(_, write_index)| *write_index) {
@@ -197,7 +200,8 @@ pub async fn record_writes(
         results => results?,
     };
     let mut undecided = Vec::<(WriteRef, &Script)>::new();
-    for (&(reference, write_index), recording) in steps.iter().zip(&results) {
+    for (position, (&(reference, write_index), recording)) in steps.iter().zip(&results).enumerate()
+    {
         if let Some(write) = write_index.map(|index| &mut writes[index]) {
             write.intent = match recording {
                 Ok(recorded) => {
@@ -216,7 +220,24 @@ pub async fn record_writes(
                 Err(error) => Intent::Refused(error.clone()),
             };
         }
-        undecided.extend(reference.zip(recording.as_deref().ok()));
+        match (reference, recording) {
+            (Some(reference), Ok(recorded)) => undecided.push((reference, recorded)),
+            (Some(earlier), Err(_)) => {
+                let next_index = steps[position + 1..].iter().find_map(|(_, index)| *index);
+                guards.extend(next_index.map(|index| WriteGuard {
+                    first_index: index as u16,
+                    earlier,
+                    snapshot: None,
+                    row_hashes: Vec::new(),
+                }));
+            }
+            (None, _) => {}
+        }
+    }
+    if let Some(error) = overflow {
+        for index in steps[results.len()..].iter().filter_map(|(_, write_index)| *write_index) {
+            writes[index].intent = Intent::Undecided(error.clone());
+        }
     }
     let recordings = steps.into_iter().zip(results).filter_map(|((_, write_index), recording)| {
         let write = &writes[write_index?];
@@ -226,25 +247,31 @@ pub async fn record_writes(
 }
 
 /// Runs each of `scripts` on top of the earlier ones, for the purpose that `get_purpose` gives its
-/// index. A recording has only what that purpose needs.
+/// index. A recording has only what that purpose needs. If the changes of the leading scripts exceed
+/// the session's limit, it returns their recordings and that error.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
     scripts: &[Arc<Script>],
     get_purpose: impl Fn(usize) -> Purpose,
-) -> Result<Vec<Recording>> {
+) -> Result<(Vec<Recording>, Option<Error>)> {
     let mut session = SqlSession::new(context, view);
     let mut recordings = Vec::new();
     for (index, script) in scripts.iter().enumerate() {
         let purpose = get_purpose(index);
         let skip_row_guards = purpose != Purpose::Expectations;
         let options = RunOptions { skip_row_guards, ..RunOptions::default() };
-        let recording =
-            session.run_write(script, purpose, options, index + 1 < scripts.len()).await?;
+        let result = session.run_write(script, purpose, options, index + 1 < scripts.len()).await;
+        let recording = match result.map_err(Error::from) {
+            Err(error) if error.kind == ErrorKind::LimitExceeded => {
+                return Ok((recordings, Some(error)));
+            }
+            result => result?,
+        };
         // The request's charge covers a copy of the script.
         let added_bytes = count_memory_bytes(&recording).saturating_sub(count_memory_bytes(script));
         context.memory.add_result_bytes(added_bytes)?;
         recordings.push(recording);
     }
-    Ok(recordings)
+    Ok((recordings, None))
 }

@@ -8,7 +8,7 @@ mod sender;
 use std::time::{Duration, Instant};
 
 use lazypage_core::{
-    Error, Lsn, PageSet, Result,
+    Error, ErrorKind, Lsn, PageSet, Result,
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
@@ -159,6 +159,9 @@ async fn trace_scripts(
             Ok(result) => results.failures.extend(index.map(|it| it as u32).zip(result.err())),
             // The device fetches the remaining pages on demand.
             Err(Interruption::TraceFull | Interruption::NoWorker(_)) => return Ok(results),
+            Err(Interruption::Fault(error)) if error.kind == ErrorKind::LimitExceeded => {
+                return Ok(results);
+            }
             Err(interruption) => return Err(interruption.into()),
         }
     }

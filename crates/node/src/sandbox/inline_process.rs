@@ -23,7 +23,7 @@ use super::{
     worker_process::{convert_execution, replace_cpu_timer, run_on_connection},
 };
 
-/// The process aborts if one script makes its heap grow by more.
+/// The process ends if one script makes its heap grow by more.
 pub const FATAL_HEAP_BYTES: usize = 32 << 20;
 /// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
 const MAX_VOLUME_COUNT: usize = 4096;

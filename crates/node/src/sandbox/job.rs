@@ -69,6 +69,27 @@ pub async fn run_job(
     priority: Priority,
     miss_policy: MissPolicy,
 ) -> Result<ScriptResult, Interruption> {
+    let mut is_repetition = false;
+    loop {
+        let attempt =
+            attempt_job(lease, shared, script, options, priority, miss_policy, is_repetition);
+        if let Some(result) = attempt.await? {
+            return Ok(result);
+        }
+        is_repetition = true;
+    }
+}
+
+/// Like [`run_job`]. Returns `None` if the worker has crashed, unless `is_repetition`.
+async fn attempt_job(
+    lease: &mut WorkerLease,
+    shared: &SharedPages,
+    script: &Script,
+    options: &RunOptions,
+    priority: Priority,
+    miss_policy: MissPolicy,
+    is_repetition: bool,
+) -> Result<Option<ScriptResult>, Interruption> {
     let script_bytes = count_message_bytes(script);
     let mut limits = options.sandbox.unwrap_or_default();
     limits.max_memory_bytes = limits.max_memory_bytes.min(lease.get_max_heap_bytes());
@@ -94,10 +115,12 @@ pub async fn run_job(
                         ExceededLimit::CpuTime => {
                             format!("max_cpu_time of {:.1?}", limits.max_cpu_time)
                         }
-                        ExceededLimit::Memory => "max_memory_bytes, or its worker's stack".into(),
+                        ExceededLimit::Memory => "max_memory_bytes".into(),
+                        ExceededLimit::Stack if is_repetition => "its worker's stack".into(),
+                        ExceededLimit::Stack => return interruption.map_or(Ok(None), Err),
                     };
                     let error = error!(LimitExceeded, "the transaction exceeds {limit}");
-                    return interruption.map_or(Ok(Err(error)), Err);
+                    return interruption.map_or(Ok(Some(Err(error))), Err);
                 }
             };
         interruption = interruption.or(shared.0.lock().trace_pages(&read_indexes).err());
@@ -135,7 +158,7 @@ pub async fn run_job(
     };
     let changes = result.iter().flatten().filter_map(|output| output.changes.as_ref());
     lease.is_reusable = !is_large && !changes.into_iter().any(|changes| changes.has_more);
-    interruption.map_or_else(|| Ok(result?), Err)
+    interruption.map_or_else(|| Ok(Some(result?)), Err)
 }
 
 pub fn create_job<'a>(

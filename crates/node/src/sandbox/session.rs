@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lazypage_core::{
-    ErrorKind, PageIndex, Result, bail,
+    Error, ErrorKind, PageIndex, Result, bail,
     limits::check_limit,
     script::{Script, TableRowids},
     wire::SnapshotInfo,
@@ -49,6 +49,11 @@ pub struct SqlSession<'a> {
     inline_time: Duration,
     repeated_read_count: usize,
     kept_count: u64,
+    /// The memory of the kept changes, of which `memory` has been charged the maximum so far.
+    kept_bytes: usize,
+    charged_kept_bytes: usize,
+    /// Why the changes of a write were not kept. No later write can run without them.
+    overflow: Option<Error>,
     /// Names the kept changes. Absent without any, and after a write that is not cached.
     kept_state: Option<StateDigest>,
     memory: Portion<'a>,
@@ -66,6 +71,9 @@ impl<'a> SqlSession<'a> {
             inline_time: Duration::ZERO,
             repeated_read_count: 0,
             kept_count: 0,
+            kept_bytes: 0,
+            charged_kept_bytes: 0,
+            overflow: None,
             kept_state: None,
             memory: context.memory.create_portion(),
         }
@@ -122,7 +130,7 @@ impl<'a> SqlSession<'a> {
 
     /// Runs a write of a device in the mode of `purpose`, unless the node has its effect. With
     /// `keeps_changes`, later scripts see its changes. The result is the part of its recording that
-    /// `purpose` needs.
+    /// `purpose` needs. The outer error is `LimitExceeded` if the earlier writes' changes are too large.
     pub async fn run_write(
         &mut self,
         script: &Script,
@@ -130,6 +138,9 @@ impl<'a> SqlSession<'a> {
         options: RunOptions,
         keeps_changes: bool,
     ) -> Result<Result<Box<Script>>, Interruption> {
+        if let Some(error) = &self.overflow {
+            return Err(error.clone().into());
+        }
         let cache = &self.context.node.prelude_cache;
         let state = match self.kept_count {
             0 => StateDigest::from_snapshot(self.info),
@@ -168,7 +179,10 @@ impl<'a> SqlSession<'a> {
         self.worker = None;
         match result {
             Err(error) if error.kind != ErrorKind::LimitExceeded => Err(error.into()),
-            result => Ok(result.map(|()| recording)),
+            result => {
+                self.overflow = result.err();
+                Ok(Ok(recording))
+            }
         }
     }
 
@@ -350,35 +364,37 @@ impl<'a> SqlSession<'a> {
         next_state: Option<StateDigest>,
     ) -> Result<()> {
         let Changes { page_count, pages: mut batch, has_more, .. } = changes;
-        let mut kept_bytes = self.runner.lock_pages().overlay.count_bytes();
         let mut changed = PageList::new();
         let zero_page = Bytes::from(vec![0; self.info.page_size.as_usize()]);
+        // The pages that a DELETE has freed share one buffer.
+        let count_bytes = |page: &Bytes| {
+            size_of::<(u64, Bytes)>() + if *page == zero_page { 0 } else { page.len() }
+        };
+        let mut replaced_bytes = 0;
         while !batch.is_empty() {
-            // The pages that a DELETE has freed share one buffer.
-            let mut byte_count = 0;
-            for (_, page) in &mut batch {
-                byte_count += size_of::<(u64, Bytes)>();
+            for (index, page) in &mut batch {
                 *page = match *page == zero_page {
                     true => zero_page.clone(),
-                    false => {
-                        byte_count += page.len();
-                        Bytes::copy_from_slice(page)
-                    }
+                    false => Bytes::copy_from_slice(page),
                 };
+                self.kept_bytes += count_bytes(page);
+                let pages = self.runner.lock_pages();
+                replaced_bytes += pages.overlay.find_page(*index).map_or(0, count_bytes);
             }
-            kept_bytes += byte_count;
-            check_limit("the size of a request's changed pages", kept_bytes, MAX_KEPT_BYTES)?;
-            self.memory.add_bytes(byte_count)?;
+            check_limit("the size of a request's changed pages", self.kept_bytes, MAX_KEPT_BYTES)?;
+            self.memory.add_bytes(self.kept_bytes.saturating_sub(self.charged_kept_bytes))?;
+            self.charged_kept_bytes = self.charged_kept_bytes.max(self.kept_bytes);
             changed.append(&mut batch);
             if has_more {
                 batch = self.read_more_pages().await?;
             }
         }
         self.kept_count += 1;
+        self.kept_bytes -= replaced_bytes;
         self.kept_state = next_state;
         let mut pages = self.runner.lock_pages();
         pages.overlay.truncate_pages(page_count);
-        pages.overlay.insert_pages(self.kept_count, changed);
+        pages.overlay.replace_pages(changed);
         pages.applied_page_count = pages.applied_page_count.min(page_count);
         pages.snapshot.page_count = page_count;
         // Versions are hashes, so no snapshot has this one.

@@ -21,6 +21,7 @@ use tokio::{
 
 use super::{
     WORKER_COMMAND,
+    heap_limit::HEAP_LIMIT_EXIT_CODE,
     protocol::{WorkerMessage, allocate_body, decode_message, read_body},
 };
 
@@ -31,8 +32,9 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limit at which a script has ended its worker.
 pub enum ExceededLimit {
     CpuTime,
-    /// Rust aborts after a failed allocation or a stack overflow. A repetition would do the same.
     Memory,
+    /// The worker has crashed. That is the script's stack overflow only if a new worker crashes too.
+    Stack,
 }
 
 /// Dropping it kills the process.
@@ -105,8 +107,11 @@ impl Worker {
             }
             Ok(Ok(status)) => {
                 tracing::warn!(%status, "a SQL worker has ended");
-                if matches!(status.signal(), Some(libc::SIGABRT | libc::SIGSEGV)) {
+                if status.code() == Some(HEAP_LIMIT_EXIT_CODE) {
                     return Ok(Err(ExceededLimit::Memory));
+                }
+                if matches!(status.signal(), Some(libc::SIGABRT | libc::SIGSEGV)) {
+                    return Ok(Err(ExceededLimit::Stack));
                 }
                 bail!(Unavailable, "the SQL worker has ended with {status}")
             }

@@ -1,22 +1,21 @@
 //! Dependencies of a new write on writes that have already failed.
 //!
-//! A write is built on a failed one if the application has not been told of the failure, or if the
-//! write's transaction began before it.
+//! A write whose transaction began before a failure depends on it as on a queued write. Any other write
+//! has read the committed rows, so it depends only on a failed write whose row it names.
 
 use lazypage_core::{
     Result,
-    script::{
-        Script,
-        tokens::tokenize,
-        write_set::{VOLUME_KEY, sort_keys},
-    },
+    script::{Script, write_set::sort_keys},
 };
 
-use super::{Footprint, graph::describe_blocking, provisional::PossibleWrites};
+use super::{
+    Footprint,
+    graph::describe_blocking,
+    names::{describe_missing_row, list_created_keys},
+    provisional::PossibleWrites,
+};
 use crate::{
-    EntryState, OutboxEntry, ReplicaState,
-    retry::{InsertedRows, VoidRowid},
-    shown_rows::NamedValues,
+    EntryState, OutboxEntry, ReplicaState, WriteMode, retry::VoidRowid, shown_rows::NamedValues,
 };
 
 impl ReplicaState {
@@ -30,6 +29,17 @@ impl ReplicaState {
         let entries = &self.ledger.entries;
         let mut unreported = entries.select_entries(entries.get_index().unreported.iter());
         self.has_deferred_refusal() || unreported.any(|entry| !self.is_claimed(entry.get_id()))
+    }
+
+    /// Returns whether the call that has made `entry` returns its refusal, or has done so.
+    fn is_returned_to_caller(&self, entry: &OutboxEntry) -> bool {
+        self.is_claimed(entry.get_id()) || self.find_entry(entry.get_id()).is_none()
+    }
+
+    /// Returns whether `entry` and `earlier` are `script` writes of calls that overlap. Equal values in
+    /// their SQL then do not show that one builds on the other.
+    pub(super) fn is_concurrent_script(&self, entry: &OutboxEntry, earlier: &OutboxEntry) -> bool {
+        [entry.mode, earlier.mode] == [WriteMode::Script; 2] && self.is_returned_to_caller(earlier)
     }
 
     /// Makes the new `entry` require the failed entries that it is built on. Fails with `Blocked` if
@@ -49,39 +59,15 @@ impl ReplicaState {
         let (_, used_keys) = footprint.unwrap_or_default();
 
         entry.add_requirements(index.unreported_collisions.iter().copied());
-        // Every write uses the key of a `strict` insert, but only one that names its rows needs it.
-        let is_unrelated = |earlier: &OutboxEntry| {
-            let Some(script) = script.as_deref().filter(|_| earlier.is_recorded) else {
-                return false;
+        if let Some(script) = &script {
+            let is_named = |sequence| {
+                index.unreported.contains(&sequence)
+                    && !self.is_concurrent_script(entry, entries.get_entry(sequence))
+                    && self.names_reassignable_key(script, &named_keys, entries.get_entry(sequence))
             };
-            let Ok(Some(failed)) = self.load_script_skeleton(earlier) else { return false };
-            let mut tokens =
-                script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
-            let uses_key = |keys: &Vec<u64>| {
-                earlier.footprint.has_written(keys.strip_prefix(&[VOLUME_KEY]).unwrap_or(keys))
-            };
-            failed.write_set.has_all_row_changes
-                && !uses_key(&sort_keys(used_keys.clone()))
-                && !tokens.any(|token| token.is_keyword("last_insert_rowid"))
-                && InsertedRows::from_script(&failed).find_void_rowid(script).is_none()
-        };
-        let is_unreported = |sequence| {
-            index.unreported.contains(&sequence) && !is_unrelated(entries.get_entry(sequence))
-        };
-        entry.add_requirements(entries.get_dependencies().find_writers(
-            u64::MAX,
-            &named_keys,
-            is_unreported,
-        ));
-        // No call has returned a claimed write as accepted.
-        let is_accepted = |sequence| {
-            is_unreported(sequence) && !self.is_claimed(entries.get_entry(sequence).get_id())
-        };
-        entry.add_requirements(entries.get_dependencies().find_writers(
-            u64::MAX,
-            &used_keys,
-            is_accepted,
-        ));
+            let dependencies = entries.get_dependencies();
+            entry.add_requirements(dependencies.find_writers(u64::MAX, &named_keys, is_named));
+        }
         // A write without a recording has no keys, although it may have shown rowids.
         let values = std::cell::LazyCell::new(|| script.as_deref().map(NamedValues::new));
         let named = entries.select_entries(index.unreported.iter()).filter(|earlier| {
@@ -97,6 +83,16 @@ impl ReplicaState {
             entry.add_requirements(index.unreported.iter().copied());
         }
 
+        // Its run has not seen that row, so no resolution could apply its change to it.
+        let has_ended = |id| ended_entries.iter().any(|ended| ended.get_id() == id);
+        let owner = script.as_deref().and_then(|it| self.find_failed_rowid_owner(it, has_ended));
+        if let Some(owner) = owner {
+            if !entry.reference.is_supplied {
+                return Err(describe_missing_row(owner.get_id()));
+            }
+            entry.add_requirements([owner.sequence]);
+        }
+
         let has_run = script.as_ref().is_some_and(|it| !it.write_set.used_keys.is_empty());
         for ended in ended_entries {
             let is_dependency = match &script {
@@ -105,12 +101,20 @@ impl ReplicaState {
                     NamedValues::new(script).names_void_row(&ended, entry)
                 }
                 _ => {
+                    let writes =
+                        PossibleWrites::from_entry(&ended, self.is_returned_to_caller(&ended));
+                    let mut keys = sort_keys([&used_keys[..], &named_keys].concat());
+                    if let Some(script) = script.as_deref()
+                        && self.is_concurrent_script(entry, &ended)
+                    {
+                        let created_keys = list_created_keys(script);
+                        keys.retain(|key| has_run && created_keys.binary_search(key).is_err());
+                    }
                     entry.requires_earlier_writes
                         || (has_run && ended.footprint.is_unbounded)
-                        || (has_run && PossibleWrites::from_entry(&ended).may_affect(entry))
-                        || [&used_keys, &named_keys]
-                            .iter()
-                            .any(|it| ended.footprint.has_written(it))
+                        || (has_run && writes.may_affect(entry))
+                        || writes.is_order_relevant(entry)
+                        || ended.footprint.has_written(&keys)
                 }
             };
             let is_failed = |it: &&OutboxEntry| it.sequence == ended.sequence && !it.is_live();

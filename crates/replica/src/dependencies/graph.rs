@@ -4,9 +4,15 @@
 //! edge names a sequence and not an id, because a later write may have the id of a removed one. A
 //! retry first moves its entry to the end of the outbox, together with all its dependents.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use lazypage_core::{Error, ErrorKind, ErrorReason, TransactionId, error, script::Script};
+use lazypage_core::{
+    Error, ErrorKind, ErrorReason, TransactionId, error,
+    script::{Script, tokens::tokenize},
+};
 use serde::{Deserialize, Serialize};
 
 use super::Footprint;
@@ -95,13 +101,34 @@ impl ReplicaState {
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
         if let Some(script) = script {
             entry.footprint.add_unkeyed_writes(script, &entry.token_keys);
+            let mut tokens = script.statements.iter().flat_map(|it| tokenize(&it.sql));
+            entry.footprint.has_unlisted_query = entry.accesses.get_inputs().is_none()
+                && tokens.any(|token| token.is_keyword("SELECT"));
         }
         entry.footprint.has_final_requirements = entry.footprint.requires_all
             || (entry.has_keys() && index.keyless.range(..entry.sequence).next().is_none());
+        // A search meets the same entry for each key that it shares.
+        let needed_entries = RefCell::new(BTreeMap::new());
+        let is_needed = |earlier: &OutboxEntry| {
+            let Some(script) = script.filter(|_| !entry.footprint.requires_all) else {
+                return true;
+            };
+            // A guard covers this pair, and a run decides it exactly after a refusal.
+            if !entry.has_keys()
+                && self.is_concurrent_script(entry, earlier)
+                && entry.accesses.may_use_writes_of(&earlier.accesses)
+            {
+                return false;
+            }
+            earlier.footprint.is_unbounded
+                || *(needed_entries.borrow_mut().entry(earlier.sequence))
+                    .or_insert_with(|| self.needs_key_of(script, &used_keys, earlier))
+        };
         let is_visible = |sequence| {
             let earlier = entries.get_entry(sequence);
             (earlier.is_queued() || seen_ids.contains(&earlier.get_id()))
                 && !entry.has_converted_requirement(earlier)
+                && is_needed(earlier)
         };
         let footprint = (&entry.footprint, &used_keys[..]);
         let required =
@@ -138,10 +165,15 @@ impl ReplicaState {
 
     /// Cancels the queued `entry`, which is about to be stored, if a requirement is not live.
     pub(crate) fn block_if_requirement_failed(&self, entry: &mut OutboxEntry) {
-        let cause = self.iterate_requirements(entry).find(|required| !required.is_live());
-        if let Some(cause) = cause.map(OutboxEntry::get_id).filter(|_| entry.is_queued()) {
-            entry.state = EntryState::Cancelling(describe_blocking(cause));
+        if let Some(error) = self.find_blocking_error(entry) {
+            entry.state = EntryState::Cancelling(error);
         }
+    }
+
+    /// Returns the error of `entry`, if it is queued and a requirement is not live.
+    pub(crate) fn find_blocking_error(&self, entry: &OutboxEntry) -> Option<Error> {
+        let cause = self.iterate_requirements(entry).find(|required| !required.is_live())?;
+        entry.is_queued().then(|| describe_blocking(cause.get_id()))
     }
 
     /// Cancels the queued entries that require `id`, transitively.

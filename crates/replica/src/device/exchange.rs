@@ -314,11 +314,15 @@ impl Device {
                     self.apply_undecided(id, error, is_first);
                 }
             }
-            Frame::Recorded(recording) => {
-                if let (Some(&id), Ok(script)) = (call.undecided_ids.first(), recording) {
-                    self.state.store_recording(id, *script, &call.queued_ids);
+            Frame::Recorded(recording) => match (call.undecided_ids.first(), recording) {
+                (Some(&id), Ok(script)) => {
+                    self.state.store_recording(id, *script, &call.queued_ids)
                 }
-            }
+                (Some(&id), Err(_)) if self.state.is_claimed(id) => {
+                    self.state.mark_failed_locally(id)
+                }
+                _ => {}
+            },
             Frame::Granted { duration_ms } => {
                 call.may_wait_for_grant = false;
                 self.granted_duration = Duration::from_millis(duration_ms.into());
@@ -384,11 +388,22 @@ impl Device {
             Blocked => {}
             NotResident => self.restage_values(id, error),
             SnapshotExpired => self.cancel_unrecorded_writes(id, &error),
+            // The changes of the earlier writes have exceeded what the server keeps for a recording.
+            LimitExceeded if let Some(sequence) = self.find_recordable_sequence(id) => {
+                self.device_recorded_sequence = self.device_recorded_sequence.max(sequence);
+                self.record_progress(1);
+            }
             _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
             // A later write has the failure of the first one.
             _ if is_first => self.record_upload_failure(error),
             _ => {}
         }
+    }
+
+    /// Returns the sequence of `id`, if it lacks a recording that the device has not failed to make.
+    fn find_recordable_sequence(&self, id: TransactionId) -> Option<u64> {
+        let entry = self.state.find_entry(id).filter(|entry| entry.needs_recording())?;
+        Some(entry.sequence).filter(|sequence| *sequence > self.unrecordable_sequence)
     }
 
     fn record_upload_failure(&mut self, error: Error) {

@@ -1,14 +1,19 @@
 //! Derives the [`ScriptAccesses`] of a write by compiling it, which needs only the schema's pages.
 
+mod inputs;
+
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lazypage_core::script::tokens::tokenize;
-use lazypage_core::script::{Script, ScriptAccesses, Setting, TableAccess, TablePart, hash_name};
+use lazypage_core::script::{
+    RowInputs, Script, ScriptAccesses, Setting, Statement, TablePart, hash_name,
+};
 use lazypage_core::{Result, TableAction};
 use lazypage_sqlite_format::unquote_token;
 use lazypage_vfs::PageSource;
 
+use self::inputs::InputSets;
 use crate::schema::Schema;
 use crate::session::Session;
 use crate::{Connection, RunOptions, Verb, find_verb, may_write};
@@ -63,17 +68,19 @@ fn find_constrained_part(definition: &str, column: &str) -> Option<TablePart> {
     }
 }
 
-/// Returns `None` if the tables that a statement reads are not known.
+/// Returns `None` if the tables that a statement reads are not known. Each of `statements` comes with
+/// whether it is a query of the read token.
 fn collect_accesses<'a>(
     session: &mut Session,
-    statements: impl Iterator<Item = &'a str>,
-) -> Result<Option<[BTreeSet<TableAccess>; 2]>> {
+    statements: impl Iterator<Item = (&'a Statement, bool)>,
+) -> Result<Option<ScriptAccesses>> {
     let schema = session.load_schema()?;
     let hash_table = |name: &str| {
         let shadow = schema.find_table(name).or(schema.spatial_tables.get(name));
         hash_name(shadow.map_or(name, |table| &table.owner))
     };
     let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
+    let mut inputs = InputSets::default();
     let virtual_tables = session.list_definitions("type = 'table' AND rootpage = 0")?;
     // Such a table changes with others, although SQLite reports no write of it.
     let is_derived_table = |name: &str| {
@@ -85,7 +92,8 @@ fn collect_accesses<'a>(
             || definition
                 .is_some_and(|(_, sql)| tokenize(sql).any(|it| is_derived(&unquote_token(it.text))))
     };
-    for sql in statements {
+    for (statement, is_token_query) in statements {
+        let sql = statement.sql.as_str();
         let prepared = session.prepare_statement(sql)?;
         let accesses = &prepared.accesses;
         let programs = match accesses.contexts.is_empty() {
@@ -109,6 +117,7 @@ fn collect_accesses<'a>(
                 && !tokenize(sql).any(|token| unquote_token(token.text).eq_ignore_ascii_case(table))
         };
         let ordering_columns = prepared.compiled.list_ordering_columns();
+        let mut reads = Vec::new();
         for (table, column) in accesses.read_columns.iter().chain(&ordering_columns) {
             // Its own statements read its content table, and are compiled only when it runs.
             let full_text = schema.full_text_tables.get(table);
@@ -127,7 +136,12 @@ fn collect_accesses<'a>(
                 }
                 part = TablePart::ParentRows;
             }
-            read.insert((hash_table(table), part));
+            reads.push((table.as_str(), column.as_str(), (hash_table(table), part)));
+        }
+        read.extend(reads.iter().map(|(_, _, access)| *access));
+        // The server compares the results of a token, and a force drops it.
+        if !is_token_query {
+            inputs.add_statement(&schema, statement, accesses, &reads);
         }
         // UPDATE, DELETE and `rebuild` read the external content only when they run.
         let full_text_tables =
@@ -157,7 +171,10 @@ fn collect_accesses<'a>(
         let part = if only_inserts { TablePart::NewRows } else { TablePart::All };
         written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), part)));
     }
-    Ok(Some([read, written]))
+    let [read, written, searched, copied] =
+        [read, written, inputs.searched, inputs.copied].map(Vec::from_iter);
+    let inputs = Some(RowInputs { searched, copied, assigns_key: inputs.assigns_key });
+    Ok(Some(ScriptAccesses::Listed { read, written, inputs }))
 }
 
 /// Returns whether `sql` can read nothing but the keys of its own table and of its parent rows.
@@ -208,9 +225,12 @@ impl<S: PageSource + 'static> Connection<S> {
     /// Returns what `script` and its read token can access. It must not change the schema.
     pub fn list_accesses(&mut self, script: &Script) -> Result<ScriptAccesses> {
         let queries = script.based_on.iter().flat_map(|token| &token.queries);
-        let statements = queries.map(|query| &query.statement).chain(&script.statements);
-        let (pragmas, statements): (BTreeSet<_>, BTreeSet<_>) =
-            statements.map(|it| it.sql.as_str()).partition(|sql| find_verb(sql) == Verb::Pragma);
+        let statements = (queries.map(|query| (&query.statement, true)))
+            .chain(script.statements.iter().map(|statement| (statement, false)));
+        let mut distinct = BTreeSet::new();
+        let (pragmas, statements): (Vec<_>, Vec<_>) = statements
+            .filter(|(it, is_query)| distinct.insert((&it.sql, it.optional, &it.bind, *is_query)))
+            .partition(|(statement, _)| find_verb(&statement.sql) == Verb::Pragma);
         let mut settings = script.settings;
         // The pragmas are not run, so everything that they could enable is.
         if !pragmas.is_empty() {
@@ -222,9 +242,6 @@ impl<S: PageSource + 'static> Connection<S> {
             collect_accesses(&mut connection.session, statements.into_iter())
         });
         self.rollback_transaction();
-        Ok(accesses?.map_or(ScriptAccesses::AnyRows, |sets| {
-            let [read, written] = sets.map(Vec::from_iter);
-            ScriptAccesses::Listed { read, written }
-        }))
+        Ok(accesses?.unwrap_or(ScriptAccesses::AnyRows))
     }
 }
