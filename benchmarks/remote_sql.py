@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 import tomllib
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 
@@ -55,7 +56,8 @@ def connect_https(config_path: Path) -> Callable[[str], object]:
     headers = {"Authorization": f"Bearer {config['token']}"}
 
     def post_sql(sql: str) -> object:
-        connection.request("POST", "/v1/volumes/visits/execute", json.dumps([sql]), headers)
+        body = json.dumps({"statements": [sql], "transaction_id": str(uuid.uuid4())})
+        connection.request("POST", "/v1/volumes/visits/execute", body, headers)
         return json.loads(connection.getresponse().read())["rows"]
 
     return post_sql

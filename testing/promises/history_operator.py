@@ -49,13 +49,14 @@ class HistoryOperator:
         self.backup_url = f"file://{self.directory / 'backup'}"
 
     def record_command(self, event_type: str, *arguments: str, **fields: object) -> Event:
-        """Records a failure unless the command succeeds or its error is transient."""
+        """Records a failure unless the command succeeds, or its error is transient or a timeout."""
         start_time = time.monotonic()
         output = self.cluster.run_command(*arguments)
+        is_remote_timeout = "--remote" in arguments and output.get("error") == "OutcomeUnknown"
         if "error" not in output:
             fields |= {"lsn": output["lsn"]} if "lsn" in output else {}
             self.recorder.record_event(event_type, start=start_time, **fields)
-        elif output["error"] not in TRANSIENT_ERRORS:
+        elif output["error"] not in TRANSIENT_ERRORS and not is_remote_timeout:
             kind = f"UnexpectedError/{output['error']}"
             self.recorder.record_event("failure", kind=kind, message=f"{arguments}: {output}")
         return output

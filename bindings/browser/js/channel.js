@@ -141,9 +141,16 @@ export class OwnerChannel {
     this.#broadcasts.close();
     this.#replies.close();
     for (const [callId, call] of this.#calls) {
-      // A call that an owner has received may have taken effect.
-      this.#settleCall({ callId, error: JSON.stringify(call.firstSentAtMs ? { ...failure, error: "Unavailable" } : failure) });
+      this.#failUnansweredCall(callId, call.firstSentAtMs ? { ...failure, error: "Unavailable" } : failure);
     }
+  }
+
+  /** A call that an owner has received may have taken effect. */
+  #failUnansweredCall(callId, failure) {
+    const { firstSentAtMs, message } = this.#calls.get(callId) ?? {};
+    if (firstSentAtMs && message.transactionId) failure = { ...failure, error: "OutcomeUnknown", may_be_applied: true };
+    else if (firstSentAtMs && ["edit", "delete"].includes(message.kind)) failure = { ...failure, may_be_applied: true };
+    this.#settleCall({ callId, error: JSON.stringify(failure) });
   }
 
   #handleBroadcast(data) {
@@ -166,9 +173,9 @@ export class OwnerChannel {
 
   #restartTimer(callId) {
     const call = this.#calls.get(callId);
-    const error = formatError("Unavailable", `no tab answered within ${this.callTimeoutMs} ms`);
+    const failure = { error: "Unavailable", message: `no tab answered within ${this.callTimeoutMs} ms` };
     clearTimeout(call.timer);
-    call.timer = setTimeout(() => this.#settleCall({ callId, error }), this.callTimeoutMs);
+    call.timer = setTimeout(() => this.#failUnansweredCall(callId, failure), this.callTimeoutMs);
   }
 
   #postMessage(message) {
@@ -219,10 +226,10 @@ export class OwnerChannel {
   async #handleReply(reply) {
     const call = this.#calls.get(reply.callId);
     if (!call) return;
-    const { error, isQueued } = reply.error ? decodeJson(reply.error) : {};
+    const { error, isQueued, mayBeApplied } = reply.error ? decodeJson(reply.error) : {};
     // The current owner has the call too, and may be removing the write's refusal from the outbox.
     const isSuperseded = () => (reply.epoch ?? call.epoch) !== call.epoch;
-    if (isSuperseded() && (isQueued || error === "Unavailable")) return;
+    if (isSuperseded() && (mayBeApplied || isQueued || error === "Unavailable")) return;
     // A write outside the outbox has lost its position among the tab's writes, so it is not repeated.
     const needsToken = error === "TokenExpired" && !call.hasRefreshedToken && (!call.message.transactionId || isQueued);
     if (!reply.isRefusalKept && !(needsToken && (await this.#refreshTokenFor(call)))) return this.#settleCall(reply);

@@ -137,8 +137,10 @@ export type ErrorKind =
 
 export class LazypageError extends Error {
   kind: ErrorKind;
-  /** After `Unavailable` the write may be queued: repeat it only with this id. */
+  /** The write that the error concerns. */
   transactionId?: string;
+  /** Set if the write has been applied or may still be, whatever the kind. Repeat it only with `transactionId`. */
+  mayBeApplied?: true;
   /** Set if the write is still queued, whatever the kind. */
   isQueued?: true;
   conflict?: Conflict;

@@ -134,7 +134,8 @@ export class Owner {
     const { error, message: cause } = JSON.parse(reply.error);
     // These are the errors of a resolution, retry or discard that has been applied already.
     if (error !== "Conflict" && error !== "InvalidArgument") return reply;
-    return { error: formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`) };
+    const failure = formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`);
+    return { error: extendRequest(failure, { may_be_applied: true }) };
   }
 
   /** After a success, this worker keeps the lock until its page has seen the message, so that no other creates new files. */
@@ -184,7 +185,7 @@ export class Owner {
     if (reply.isRefusalKept) this.#releaseRefusal(message, watch);
     else watch.abort();
     if (mayQueue || !reply.result || JSON.parse(reply.result).status !== "queued") return reply;
-    return { error: extendRequest(formatError("Unavailable", `the write stays queued, but ${cause}`), { is_queued: true }) };
+    return { error: extendRequest(formatError("Unavailable", `the write stays queued, but ${cause}`), { is_queued: true, may_be_applied: true }) };
   }
 
   async #releaseRefusal({ request }, watch) {

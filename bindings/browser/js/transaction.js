@@ -76,7 +76,7 @@ class Attempt {
   async rollback() {
     this.#isOpen = false;
     await this.#lastCall;
-    if (!this.#error || this.#error.isQueued || this.#error.kind === "Unavailable") return false;
+    if (!this.#error || this.#error.mayBeApplied || this.#error.kind === "Unavailable") return false;
     const mayRunAgain = await this.sendCall({ method: "finishAttempt", handle: this.handle }).catch(() => false);
     return mayRunAgain ?? RERUN_ERROR_KINDS.includes(this.#error.kind);
   }

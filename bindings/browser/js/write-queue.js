@@ -87,7 +87,8 @@ export class WriteQueue {
   }
 
   #describeFailure(message, cause) {
-    return { error: formatError(this.mayBeStored(message) ? "Unavailable" : "Io", `cannot store the write: ${cause}`) };
+    const failure = this.mayBeStored(message) ? { error: "OutcomeUnknown", may_be_applied: true } : { error: "Io" };
+    return { error: JSON.stringify({ ...failure, message: `cannot store the write: ${cause}` }) };
   }
 
   /** Resolves to the reply to the call `message`, and rejects after a trap. `startCall` describes `caller`. */

@@ -74,6 +74,9 @@ pub struct Failure {
     /// Whether the write `transaction_id` stays queued, whatever the kind. Do not repeat it then.
     #[uniffi(default = false)]
     pub is_queued: bool,
+    /// Whether the write has been applied, or may still be. It is true if `is_queued` is.
+    #[uniffi(default = false)]
+    pub may_be_applied: bool,
 }
 
 /// The statement that conflicts, with the rows that the device saw and those on the server.
@@ -111,6 +114,7 @@ impl From<client::Error> for Failure {
             message: error.message,
             sqlite_code: error.sqlite_code,
             is_queued: error.is_queued,
+            may_be_applied: error.may_be_applied,
             transaction_id: error.transaction_id.map(|id| id.to_string()),
             conflict: error.conflict.map(|conflict| Conflict {
                 sql: conflict.sql,

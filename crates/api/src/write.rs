@@ -212,9 +212,9 @@ impl WriteCall<'_> {
     fn find_recorded_outcome(&self) -> Result<WriteResult> {
         let Self { replica, id, .. } = *self;
         let start_statistics = replica.get_statistics();
-        // Any other kind would say that the write was not applied.
-        let describe_failure =
-            |cause| error!(Unavailable, "cannot look up the outcome of write {id}: {cause}");
+        let describe_failure = |cause| {
+            error!(OutcomeUnknown, "cannot look up the outcome: {cause}").with_unknown_outcome(id)
+        };
         let outcome = self.run_with_token_refresh(|| replica.find_outcome(id));
         let (status, lsn, mut rows) = match outcome.map_err(describe_failure)? {
             Some(Outcome::Committed { snapshot, rows }) => {

@@ -145,6 +145,9 @@ fn get_advice(error: &Error) -> Option<String> {
         (ErrorKind::Unavailable | ErrorKind::Overloaded, Some(id)) => {
             return Some(format!("the write may yet be applied; retry with --transaction-id {id}"));
         }
+        (ErrorKind::Unavailable | ErrorKind::Overloaded, None) if error.may_be_applied => {
+            "the change may yet be applied; check that the cluster is running, and then its state"
+        }
         (ErrorKind::Unavailable, None) => "check that the cluster is running, or raise --timeout",
         (ErrorKind::StaleSnapshot, _) => "nothing was applied; read the latest snapshot and retry",
         (ErrorKind::NotResident, _) => "run the query once without --offline to fetch its pages",
@@ -152,7 +155,7 @@ fn get_advice(error: &Error) -> Option<String> {
             "`lazypage token create` makes a token; pass it in LAZYPAGE_TOKEN"
         }
         (ErrorKind::VolumeRecreated, _) => "the next sync resets the replica and keeps its outbox",
-        (ErrorKind::OutcomeUnknown, _) => "check the data before you write again",
+        (ErrorKind::OutcomeUnknown, _) => "check the data before you write again under a new id",
         _ => return None,
     };
     Some(advice.to_owned())

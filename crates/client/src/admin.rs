@@ -64,7 +64,25 @@ impl Admin {
 
     /// Sends `request` and returns its whole reply. A transient failure is retried with backoff
     /// until the timeout, which each frame of pages restarts; every request is idempotent.
+    ///
+    /// The error of a change has `may_be_applied`, unless the servers have refused every attempt.
     fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
+        let (may_change_state, mut has_unanswered_attempt) = (request.may_change_state(), false);
+        let result = self.repeat_request(request, is_bulk, |error| {
+            // A node of release 0.4.0 can answer `Overloaded` in place of an outcome.
+            has_unanswered_attempt |=
+                error.may_be_applied || error.kind.is_transient() || error.kind.can_follow_effect();
+        });
+        result.map_err(|it| it.with_possible_effect(may_change_state && has_unanswered_attempt))
+    }
+
+    /// Passes the error of each attempt to `on_failure`.
+    fn repeat_request(
+        &self,
+        request: Request,
+        is_bulk: bool,
+        mut on_failure: impl FnMut(&Error),
+    ) -> Result<Vec<Frame>> {
         let token = self.client.as_ref().map(|client| client.get_token().to_string());
         let mut envelope = Envelope { token: token.unwrap_or_else(|| self.token.clone()), request };
         let mut refreshing_client = self.client.as_ref();
@@ -81,7 +99,8 @@ impl Admin {
                     (has_pages, deadline) = (true, self.transport.sleep(self.timeout));
                 }
             });
-            let result = frames.map(|frame| frame.and_then(reject_undecided)).collect();
+            let result: Result<_> = frames.map(|frame| frame.and_then(reject_undecided)).collect();
+            let result = result.inspect_err(&mut on_failure);
             partial_reply_count += u32::from(has_pages);
             let error: Error = match result {
                 Err(error) if ErrorKind::is_transient(error.kind) => error,

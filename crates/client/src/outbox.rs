@@ -86,7 +86,7 @@ fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWri
         state: get_write_state(entry)?,
         error: match &entry.state {
             EntryState::Cancelling(cause) => Some(cause.clone()),
-            _ => entry.get_error().cloned(),
+            state => state.describe_failure(),
         },
         mode: entry.mode,
         script: script.as_deref().map(Script::to_wire),
@@ -191,7 +191,7 @@ impl Replica {
                 Some(Frame::Outcome { outcome, .. }) => return Ok(Some((id, outcome))),
                 _ if matches!(state, Some(EntryState::Unknown(_))) => {
                     let error = error!(OutcomeUnknown, "the servers have no record of write {id}");
-                    return Err(error.with_transaction_id(id));
+                    return Err(error.with_transaction_id(id).with_possible_effect(true));
                 }
                 _ => return Ok(known_refusal.or(latest.filter(|_| state.is_none()))),
             }

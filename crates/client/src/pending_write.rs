@@ -197,8 +197,8 @@ impl PendingWrite {
                 (local.status, local.lsn) = (WriteStatus::Unchanged, lsn);
                 Arc::default()
             }
-            EntryState::Refused { error, .. } | EntryState::Unknown(error) => {
-                Arc::new(Outcome::Refused(error).into())
+            state @ (EntryState::Refused { .. } | EntryState::Unknown(_)) => {
+                Arc::new(Outcome::Refused(state.describe_failure()?).into())
             }
         };
         Some(Self { watcher, ..Self::create_finished(engine, local) })

@@ -34,7 +34,8 @@ pub enum ErrorKind {
     PermissionDenied,
     /// The token has expired: get another one.
     TokenExpired,
-    /// The write is older than the oldest outcome record. Check the data; do not retry blindly.
+    /// The write may have been applied. Repeat a remote write with the same transaction id. A queued
+    /// write is older than the oldest outcome record: check the data.
     OutcomeUnknown,
     /// SQLite or the sandbox rejected a statement.
     SqlError,
@@ -74,6 +75,12 @@ impl ErrorKind {
     /// Returns whether the same request may succeed later without any change.
     pub fn is_transient(self) -> bool {
         matches!(self, Self::Unavailable | Self::Overloaded)
+    }
+
+    /// Returns whether a request can fail with this kind after it has taken effect.
+    pub fn can_follow_effect(self) -> bool {
+        use ErrorKind::*;
+        matches!(self, Unavailable | OutcomeUnknown | Corrupt | Io | Internal)
     }
 }
 
@@ -175,6 +182,22 @@ impl Error {
     /// Names the write that this error concerns.
     pub fn with_transaction_id(self, transaction_id: TransactionId) -> Self {
         Self { transaction_id: Some(transaction_id), ..self }
+    }
+
+    /// Sets [`Self::may_be_applied`] if `condition` holds.
+    pub fn with_possible_effect(self, condition: bool) -> Self {
+        Self { may_be_applied: self.may_be_applied || condition, ..self }
+    }
+
+    /// Describes a write that may have been applied, and that no outbox holds. A transient kind becomes
+    /// [`ErrorKind::OutcomeUnknown`], because it would invite a repetition under a new id.
+    pub fn with_unknown_outcome(self, transaction_id: TransactionId) -> Self {
+        let kind = if self.kind.is_transient() { ErrorKind::OutcomeUnknown } else { self.kind };
+        let message = format!(
+            "{}; the write may have been applied: repeat it only with transaction id {transaction_id}",
+            self.message
+        );
+        Self { kind, message, may_be_applied: true, ..self.with_transaction_id(transaction_id) }
     }
 
     /// States that the write `transaction_id` is still in the outbox.

@@ -60,6 +60,9 @@ struct ForwardHeader {
     /// If it is present, no envelope follows.
     #[serde(with = "lazypage_core::format::Required::<96>")]
     name_request: Option<NameRequest>,
+    /// An earlier leader has received the request, and may have applied it.
+    #[serde(with = "lazypage_core::format::Optional::<97>")]
+    may_be_applied: bool,
 }
 
 /// Returns the message that has the leader of `shard_id` serve `request`.
@@ -125,7 +128,8 @@ impl RequestHandler for Node {
                         &sink,
                         work,
                     )
-                    .await?;
+                    .await
+                    .map_err(|it| it.with_possible_effect(request.request.may_change_state()))??;
                     send_last_frame(&sink, Ok(())).await;
                     Ok(())
                 }
@@ -231,6 +235,7 @@ async fn forward_request(
         is_first_request: *is_first_request,
         token: token.clone(),
         name_request: None,
+        may_be_applied: sink.has_possible_effect(),
     };
     let mut message = encode_value(&header);
     message.extend_from_slice(&request.encoded);
@@ -241,6 +246,12 @@ async fn forward_request(
     let interval = request.request.get_keep_alive_interval();
     let initial_leader = node.topology.find_leader(shard_id);
     let (mut has_relayed, mut received_at) = (false, Instant::now());
+    // Without the end of the leader's reply, the request may have been applied there.
+    let mark_interruption = || {
+        if request.request.may_change_state() {
+            sink.mark_possible_effect();
+        }
+    };
     loop {
         tokio::select! {
             biased;
@@ -251,7 +262,8 @@ async fn forward_request(
                         let endpoint = leader.device_address.clone();
                         sink.send_frame(&Frame::Route { endpoint, successor_hash: 0 }).await?;
                     }
-                    sink.send_encoded(request.memory.charge_frames(frames)?).await?;
+                    let frames = request.memory.charge_frames(frames);
+                    sink.send_encoded(frames.inspect_err(|_| mark_interruption())?).await?;
                     received_at = Instant::now();
                 }
                 None => return Ok(has_relayed),
@@ -269,6 +281,7 @@ async fn forward_request(
             }
         }
     }
+    mark_interruption();
     if has_relayed {
         return Err(error!(Unavailable, "the reply of {} was interrupted", leader.name));
     }
@@ -279,7 +292,10 @@ async fn forward_request(
 pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSink) {
     let mut encoded = &message[..];
     let Ok(header) = Input::Message.take_value(&mut encoded) else { return };
-    let ForwardHeader { shard_id, is_first_request, token, name_request } = header;
+    let ForwardHeader { shard_id, is_first_request, token, name_request, may_be_applied } = header;
+    if may_be_applied {
+        sink.mark_possible_effect();
+    }
     if let Some(request) = name_request {
         return Box::pin(serve_name_request(node, shard_id, request, &sink)).await;
     }

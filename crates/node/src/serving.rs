@@ -32,6 +32,7 @@ pub async fn serve_request(
     let expiry = if is_subscription { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let starts_wake = is_first_request && matches!(request, Request::Volume { .. });
+    let may_change_state = request.may_change_state();
     let context = Context { node, shard, claims: &claims, sink, memory: &memory };
     let work = async {
         let (volume, operation) = match request {
@@ -54,6 +55,7 @@ pub async fn serve_request(
         }
     };
     let result = keep_alive(node, &token, &claims, expiry, interval, sink, work).await;
+    let result = result.unwrap_or_else(|error| Err(error.with_possible_effect(may_change_state)));
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
     if starts_wake && result.is_ok() {
@@ -93,7 +95,7 @@ pub enum Expiry {
 }
 
 /// Runs `work` until it ends, the call is cancelled or `token` is no longer valid. After each `interval`,
-/// it checks the token and sends `KeepAlive`.
+/// it checks the token and sends `KeepAlive`. The outer error says that `work` was interrupted.
 pub fn keep_alive(
     node: &Node,
     token: &str,
@@ -102,7 +104,7 @@ pub fn keep_alive(
     interval: Duration,
     sink: &FrameSink,
     work: impl Future<Output = Result<()>>,
-) -> impl Future<Output = Result<()>> {
+) -> impl Future<Output = Result<Result<()>>> {
     let watchdog = async move {
         loop {
             sleep(interval).await;
@@ -120,7 +122,7 @@ pub fn keep_alive(
         sink.wait_for_cancellation().await;
         bail!(Unavailable, "the call was cancelled")
     };
-    race_futures(work, race_futures(watchdog, cancellation))
+    race_futures(work.map(Ok), race_futures(watchdog, cancellation))
 }
 
 /// Counts a failed request in the metrics.
@@ -134,6 +136,7 @@ pub async fn send_last_frame(sink: &FrameSink, result: Result<()>) {
     if sink.is_cancelled() {
         return;
     }
+    let result = result.map_err(|error| error.with_possible_effect(sink.has_possible_effect()));
     if let Err(error) = &result {
         count_error(error);
         match error.kind {

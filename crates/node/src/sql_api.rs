@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result, TransactionId, bail, count_memory_bytes, error,
+    Error, ErrorKind, Outcome, Result, SnapshotId, TransactionId, bail, count_memory_bytes, error,
     json::{convert_rows, parse_script, parse_script_with_options},
     limits::check_limit,
     page::compute_checksum,
@@ -22,7 +22,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value as Json;
 use tokio::time::{Instant, sleep};
 
-use crate::{blocking::run_blocking, node::Node};
+use crate::{blocking::run_blocking, memory::Reservation, node::Node};
 
 /// A request is repeated for this long while its shard has no leader. That covers a failover.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,23 +94,52 @@ pub async fn serve_sql_request(
         Request::Volume { operation: Operation::Execute(write), .. } => Some(write.transaction_id),
         _ => None,
     };
-    let deadline = Instant::now() + FAILOVER_TIMEOUT;
-    let result = async {
-        let reply = loop {
-            let (envelope, encoded, claims) = (envelope.clone(), encoded.clone(), claims.clone());
-            match collect_reply(node, DeviceRequest { envelope, encoded, claims }, context).await {
-                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
-                }
-                result => break result?,
-            }
-            sleep(RETRY_INTERVAL).await;
+    let (deadline, mut may_be_applied) = (Instant::now() + FAILOVER_TIMEOUT, false);
+    let error = loop {
+        let (envelope, encoded, claims) = (envelope.clone(), encoded.clone(), claims.clone());
+        let request = DeviceRequest { envelope, encoded, claims };
+        let error = match collect_reply(node, request, context).await {
+            Ok(Ok(reply)) => return build_body(reply, transaction_id, &memory).await,
+            Ok(Err(refusal)) => return Err(Error { transaction_id, ..refusal }),
+            Err(error) => error,
         };
-        let result_bytes = count_memory_bytes(&reply.rows);
+        may_be_applied |=
+            transaction_id.is_some() && (error.may_be_applied || error.kind.can_follow_effect());
+        let is_repeated =
+            error.kind == ErrorKind::Unavailable || (may_be_applied && error.kind.is_transient());
+        if !is_repeated || Instant::now() >= deadline {
+            break error;
+        }
+        sleep(RETRY_INTERVAL).await;
+    };
+    Err(match transaction_id {
+        Some(id) if may_be_applied => error.with_unknown_outcome(id),
+        _ => Error { transaction_id, ..error },
+    })
+}
+
+/// Returns the JSON of `reply`, charged to `memory`. A write has committed, so it does not fail: if its
+/// rows do not fit, it has the rows of a repetition, which need no charge.
+async fn build_body(
+    reply: Reply,
+    transaction_id: Option<TransactionId>,
+    memory: &Arc<Reservation>,
+) -> Result<Bytes> {
+    let reply = Arc::new(reply);
+    let charged_body = async {
+        let (result_bytes, reply) = (count_memory_bytes(&reply.rows), reply.clone());
         memory.add_bytes(result_bytes * JSON_RESULT_FACTOR)?;
-        let body = convert_json(result_bytes, move || Ok(format_reply(reply, transaction_id)));
+        let body = convert_json(result_bytes, move || Ok(format_reply(&reply, transaction_id)));
         memory.charge_frames(body.await?)
     };
-    result.await.map_err(|error| Error { transaction_id, ..error })
+    match charged_body.await {
+        Err(_) if transaction_id.is_some() => {
+            let mut reply = Arc::unwrap_or_clone(reply);
+            reply.rows.bound_for_storage();
+            Ok(format_reply(&reply, transaction_id))
+        }
+        result => result,
+    }
 }
 
 /// Runs `convert`, which parses or formats about `byte_count` bytes.
@@ -134,10 +163,7 @@ fn parse_operation(endpoint: SqlEndpoint, body: &[u8], time_ms: u64) -> Result<O
     let (script, ExecuteOptions { transaction_id, based_on, mode }) =
         parse_script_with_options(text)?;
     let mut script = complete_script(script);
-    let transaction_id = match transaction_id {
-        Some(text) => text.parse()?,
-        None => TransactionId(rand::random()),
-    };
+    let transaction_id = transaction_id.map(|text| text.parse()).transpose()?;
     if !script.statements.iter().any(|statement| may_write(&statement.sql)) {
         return Ok(Operation::Query(script));
     }
@@ -149,11 +175,18 @@ fn parse_operation(endpoint: SqlEndpoint, body: &[u8], time_ms: u64) -> Result<O
     for token in tokens {
         script.based_on.get_or_insert_default().merge(token.parse()?);
     }
+    let Some(transaction_id) = transaction_id else {
+        bail!(
+            InvalidArgument,
+            "a write needs a new UUID in `transaction_id`, because a browser or proxy can send one \
+             request twice"
+        );
+    };
     let requires_changed_rows = matches!(mode, Some(Mode::Script));
     Ok(Operation::Execute(RemoteWrite { transaction_id, script, requires_changed_rows }))
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Reply {
     lsn: u64,
     rows: Rows,
@@ -161,11 +194,12 @@ struct Reply {
     read_token: Option<ReadToken>,
 }
 
+/// The inner error is the write's recorded refusal.
 async fn collect_reply(
     node: &Node,
     request: DeviceRequest,
     context: RequestContext,
-) -> Result<Reply> {
+) -> Result<Result<Reply>> {
     let (sink, mut receiver) = FrameSink::create_channel();
     let collect = async move {
         let (mut decoder, mut reply) = (FrameDecoder::default(), Reply::default());
@@ -179,14 +213,15 @@ async fn collect_reply(
                         reply.read_token = Some(result.read_token);
                     }
                     Frame::Outcome { outcome, .. } => match outcome {
-                        Outcome::Committed { snapshot, rows } => {
-                            (reply.lsn, reply.rows) = (snapshot.lsn, rows)
+                        // A later error of the reply does not change the outcome.
+                        Outcome::Committed { snapshot: SnapshotId { lsn, .. }, rows }
+                        | Outcome::Unchanged { lsn, rows } => {
+                            return Ok(Ok(Reply { lsn, rows, read_token: None }));
                         }
-                        Outcome::Unchanged { lsn, rows } => (reply.lsn, reply.rows) = (lsn, rows),
-                        Outcome::Refused(error) => return Err(error),
+                        Outcome::Refused(error) => return Ok(Err(error)),
                     },
                     Frame::Undecided { error, .. } | Frame::Error(error) => return Err(error),
-                    Frame::Done => return Ok(reply),
+                    Frame::Done => return Ok(Ok(reply)),
                     _ => {}
                 }
             }
@@ -196,14 +231,14 @@ async fn collect_reply(
     tokio::join!(node.handle_request(request, context, sink), collect).1
 }
 
-fn format_reply(reply: Reply, transaction_id: Option<TransactionId>) -> Bytes {
+fn format_reply(reply: &Reply, transaction_id: Option<TransactionId>) -> Bytes {
     let mut json = convert_rows(&reply.rows);
     json["status"] = if transaction_id.is_some() { "committed" } else { "read" }.into();
     json["changed_row_count"] =
         transaction_id.map_or(Some(0), |_| reply.rows.changed_row_count).into();
     json["lsn"] = reply.lsn.into();
     json["transaction_id"] = Json::from(transaction_id.map(|id| id.to_string()));
-    json["read_token"] = Json::from(reply.read_token.map(|token| token.to_string()));
+    json["read_token"] = Json::from(reply.read_token.as_ref().map(|token| token.to_string()));
     format!("{json}\n").into()
 }
 
@@ -218,6 +253,7 @@ mod tests {
             (Query, r#""transaction_id": null"#, "unknown field `transaction_id`"),
             (Execute, r#""transactionId": "1""#, "unknown field `transactionId`"),
             (Execute, r#""transaction_id": "7""#, "not a UUID"),
+            (Execute, r#""mode": "script""#, "needs a new UUID in `transaction_id`"),
             (Execute, r#""mode": "strict""#, "expected `script`"),
             (Execute, r#""based_on": null"#, "must be a read token"),
             (Execute, r#""transaction_id": null"#, "invalid type: null"),

@@ -14,6 +14,17 @@ use crate::{
     EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision, ledger::Change,
 };
 
+impl EntryState {
+    /// Returns the error that the application gets for a write that is `Refused` or `Unknown`.
+    pub fn describe_failure(&self) -> Option<Error> {
+        match self {
+            Self::Refused { error, .. } => Some(error.clone()),
+            Self::Unknown(error) => Some(error.clone().with_possible_effect(true)),
+            _ => None,
+        }
+    }
+}
+
 impl ReplicaState {
     /// Adds to the server's `error` what only the device knows.
     fn explain_refusal(&self, entry: &OutboxEntry, error: Error) -> Error {
@@ -115,14 +126,13 @@ impl ReplicaState {
 
     /// Ends the undecided entry `id` in `state`, which is `Refused` or `Unknown`.
     pub(crate) fn fail_entry(&mut self, id: TransactionId, state: EntryState) {
-        let (EntryState::Refused { error, .. } | EntryState::Unknown(error)) = &state else {
+        let Some(error) = state.describe_failure() else {
             unreachable!("state {state:?} of write {id} is no failure");
         };
         let Some(entry) = self.find_entry(id) else { return };
         // A resolution that left nothing of the write has lost to that of another copy.
         let is_overtaken = entry.is_retry && error.kind == ErrorKind::TransactionIdReused;
-        let (error, is_discarded) =
-            (error.clone(), entry.state == EntryState::Discarding && !is_overtaken);
+        let is_discarded = entry.state == EntryState::Discarding && !is_overtaken;
         if is_rowid_collision(&error) {
             // Any later entry may name its rowids.
             self.require_in_later_entries(id, |_| true);

@@ -283,7 +283,7 @@ impl ReplicaState {
         }
         self.ledger.commit_changes(vec![Change::Reset, Change::ResetReportDue(true)])?;
         let failures = self.iterate_entries().filter_map(|entry| {
-            Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
+            Some((entry.get_id(), Outcome::Refused(entry.state.describe_failure()?)))
         });
         self.outcomes.extend(failures.collect::<Vec<_>>());
         self.cache.set_identity(None);

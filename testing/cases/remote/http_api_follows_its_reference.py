@@ -123,6 +123,12 @@ for name, response, status, kind in [
     ),
     ("a write through /query", run_query(DELETE), 403, "PermissionDenied"),
     ("a missing volume", client.post_script("a/b c", "query", "SELECT 1"), 404, "VolumeNotFound"),
+    (
+        "a write without transaction_id",
+        client.send_request("POST", f"/v1/volumes/{volume}/execute", f'["{DELETE}"]'.encode()),
+        400,
+        "InvalidArgument",
+    ),
     ("an unmatched BEGIN", run_write("BEGIN", DELETE), 400, "SqlError"),
     ("an unmatched ROLLBACK", run_write("ROLLBACK"), 400, "SqlError"),
     ("a later statement fails", run_write(DELETE, "SELECT missing"), 400, "SqlError"),
@@ -143,6 +149,7 @@ for name, response, status, kind in [
     ("GET", client.send_request("GET", f"/v1/volumes/{volume}/query", b""), 405, "InvalidArgument"),
 ]:
     check_error(name, response, status, kind)
+    check_result(f"{name}: no may_be_applied", "may_be_applied" not in response.body, response)
 after = run_query("SELECT * FROM job").body
 check_result(
     "no refused request has an effect",

@@ -64,7 +64,7 @@ def send_by_library(transaction_id):
         else:
             result = library.query_remote(volume, READ)
     except lazypage.Error as error:
-        if error.kind in ("Unavailable", "Overloaded"):
+        if error.kind in (("OutcomeUnknown",) if transaction_id else ("Unavailable", "Overloaded")):
             raise NoAnswer from error
         raise
     return result.lsn, result.rows

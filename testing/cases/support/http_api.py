@@ -8,6 +8,7 @@ import socket
 import ssl
 import tomllib
 import urllib.parse
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +51,9 @@ class HttpClient:
         return result
 
     def post_script(self, volume: str, endpoint: str, *statements: Any, **fields: Any) -> Response:
+        """A request to /execute gets a new `transaction_id`, unless `fields` has one."""
+        if endpoint == "execute":
+            fields.setdefault("transaction_id", str(uuid.uuid4()))
         path = f"/v1/volumes/{urllib.parse.quote(volume, safe='')}/{endpoint}"
         body = json.dumps({"statements": statements, **fields})
         return self.send_request("POST", path, body.encode())

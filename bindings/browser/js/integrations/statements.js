@@ -18,5 +18,5 @@ export async function runStatement(source, sql, parameters, mode) {
   if (result.changedRowCount !== null && !result.isTruncated) return result;
   const { status, transactionId } = result;
   const message = `the write is ${status}, but this device does not know its result`;
-  throw new LazypageError({ error: "ResultUnknown", message, transactionId, ...(status === "queued" && { isQueued: true }) });
+  throw new LazypageError({ error: "ResultUnknown", message, transactionId, mayBeApplied: true, ...(status === "queued" && { isQueued: true }) });
 }

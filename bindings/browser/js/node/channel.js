@@ -128,7 +128,7 @@ export class NativeChannel {
     const reply = await pendingReply;
     // Closing takes the replica offline, which must not turn a commit into a queued write unnoticed.
     if (this.#closing && reply.result && JSON.parse(reply.result).status === "queued") {
-      return { error: JSON.stringify({ error: "Unavailable", message: "the write stays queued", is_queued: true }) };
+      return { error: JSON.stringify({ error: "Unavailable", message: "the write stays queued", is_queued: true, may_be_applied: true }) };
     }
     this.#scheduler.finishWrites();
     return reply;

@@ -149,9 +149,8 @@ def _describe_unknown_rows(transaction_id: str | None) -> Error:
         message = "the rows of RETURNING are not known, because the write runs at the commit"
         return build_error({"error": "Unsupported", "message": message})
     message = f"write {transaction_id} has succeeded, but the rows of RETURNING are not known"
-    return build_error(
-        {"error": "OutcomeUnknown", "message": message, "transaction_id": transaction_id}
-    )
+    fields = {"transaction_id": transaction_id, "may_be_applied": True}
+    return build_error({"error": "OutcomeUnknown", "message": message, **fields})
 
 
 @functools.lru_cache(maxsize=64)

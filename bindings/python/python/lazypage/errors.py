@@ -20,6 +20,8 @@ class Error(sqlite3.Error):
     """The write that the error concerns."""
     is_queued: bool = False
     """Whether that write is still in the outbox, so that it must not be repeated."""
+    may_be_applied: bool = False
+    """Whether the write or change has been applied, or may still be, as a queued one."""
     conflict: dict[str, Any] | None = None
     """For a conflict: `sql`, `table`, and the `expected` and `found` rows."""
 
@@ -69,7 +71,7 @@ class ResetError(OperationalError):
 
 
 class UnavailableError(OperationalError):
-    """No answer in time. Do not repeat a write that `is_queued`."""
+    """No answer in time. Do not submit a write again that `may_be_applied`."""
 
 
 class NotResidentError(OperationalError):
@@ -81,7 +83,7 @@ class PermissionDeniedError(OperationalError):
 
 
 class OutcomeUnknownError(OperationalError):
-    """The write may have been applied. Check the data before writing again."""
+    """The write may have been applied. Repeat a remote write only with its `transaction_id`."""
 
 
 _ERROR_CLASSES: dict[str, type[Error]] = {
@@ -135,5 +137,6 @@ def build_error(fields: dict[str, Any]) -> Error:
     error.sqlite_errorname = _RESULT_CODE_NAMES.get(code, "unknown")
     error.transaction_id = fields.get("transaction_id")
     error.is_queued = fields.get("is_queued", False)
+    error.may_be_applied = fields.get("may_be_applied", False)
     error.conflict = fields.get("conflict")
     return error

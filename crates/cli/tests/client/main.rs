@@ -19,6 +19,7 @@ mod rowids;
 mod settings;
 mod supplied_ids;
 mod support;
+mod unknown_outcomes;
 mod uploads;
 mod watches;
 mod write_window;

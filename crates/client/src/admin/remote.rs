@@ -32,8 +32,8 @@ impl Client {
     /// Runs `script` on the servers as one transaction, on the latest snapshot.
     ///
     /// Of `options`, it accepts `transaction_id`, `based_on` and the mode `Script`, in which an UPDATE
-    /// or DELETE of no row is a conflict. Nothing is queued: after `Unavailable` or `Overloaded`,
-    /// repeat the call with the error's `transaction_id`, and the write is applied once.
+    /// or DELETE of no row is a conflict. Nothing is queued. If the error has `may_be_applied`, as
+    /// `OutcomeUnknown` does after a timeout, repeat the call with the error's `transaction_id`.
     pub fn execute_remote(
         &self,
         volume: &str,
@@ -71,7 +71,7 @@ impl Client {
                 Frame::Outcome { outcome, .. } => Some(outcome),
                 _ => None,
             });
-            let (status, lsn, rows) = match outcome? {
+            let (status, lsn, rows) = match outcome.map_err(|it| it.with_possible_effect(true))? {
                 Outcome::Committed { snapshot, rows } => {
                     (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
                 }
@@ -85,7 +85,10 @@ impl Client {
                 ..WriteResult::create_queued(id, Some(lsn), statistics)
             })
         };
-        send_write().map_err(|error: lazypage_core::Error| error.with_transaction_id(id))
+        send_write().map_err(|error: lazypage_core::Error| match error.may_be_applied {
+            true => error.with_unknown_outcome(id),
+            false => error.with_transaction_id(id),
+        })
     }
 
     /// Adds this machine's time, a seed and its time zone.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChangeFilter, ClusterOperation, RemoteWrite, SplicedPages, StagedScript, ValueChunk,
-    VolumeAdminOperation, codec::decode_limited_value,
+    ChangeFilter, ClusterOperation, FeedOperation, RemoteWrite, SplicedPages, StagedScript,
+    ValueChunk, VolumeAdminOperation, codec::decode_limited_value,
 };
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
@@ -45,6 +45,42 @@ impl Request {
                 WAITING_KEEP_ALIVE_INTERVAL
             }
             _ => KEEP_ALIVE_INTERVAL,
+        }
+    }
+
+    /// Returns whether it can change data or settings that an application or operator reads.
+    pub fn may_change_state(&self) -> bool {
+        use VolumeAdminOperation::*;
+        match self {
+            Self::Volume { operation, .. } => match operation {
+                Operation::Exchange(exchange) => !exchange.writes.is_empty(),
+                Operation::Execute(_) => true,
+                Operation::Admin(operation) => !matches!(
+                    operation,
+                    Create { is_importing: true, .. }
+                        | Info
+                        | ListDeleted
+                        | Log { .. }
+                        | ListSnapshots
+                        | ListLeases
+                        | FindSnapshot { .. }
+                        | ListForks
+                        | ListRefusals { .. }
+                        | ReadFeed { .. }
+                        | ReadFeedCommit { .. }
+                ),
+                _ => false,
+            },
+            Self::Cluster(operation) => !matches!(
+                operation,
+                ClusterOperation::ListVolumes
+                    | ClusterOperation::Status
+                    | ClusterOperation::ListDeletedVolumes
+                    | ClusterOperation::ListRevokedDevices
+                    | ClusterOperation::ListDevices { .. }
+                    | ClusterOperation::Backup(_)
+                    | ClusterOperation::Feed(FeedOperation::Read { .. } | FeedOperation::List)
+            ),
         }
     }
 

@@ -45,11 +45,15 @@ pub(super) fn start_call(
         Request::Volume { volume, .. } => Some(volume.name.clone()),
         Request::Cluster(_) => None,
     };
+    let may_change_state = envelope.request.may_change_state();
     let request = EncodedRequest::encode(envelope, &options).map(Arc::new);
     pool.runtime.clone().spawn(async move {
         let relay_reply = async {
             let call = Call::new(pool, volume, request?, options);
-            call.relay_reply(&mut frame_sender).await
+            let result = call.relay_reply(&mut frame_sender).await;
+            // The error of one node says nothing about the copies of the request that others have.
+            let is_repeated = may_change_state && call.state.lock().attempt_count > 1;
+            result.map_err(|error| error.with_possible_effect(is_repeated))
         };
         let outcome = tokio::select! {
             biased;
@@ -82,6 +86,8 @@ struct CallState {
     /// The time for which failed attempts were making progress, and the number of those attempts.
     extension: Duration,
     extension_count: u32,
+    /// The attempts of all rounds. Each may have sent the request, also in a failed handshake.
+    attempt_count: u32,
     /// The targets tried in this round, in order.
     attempted_targets: Vec<Target>,
     /// The targets that have the request, on a connection that seems alive.
@@ -148,6 +154,7 @@ impl Call {
             progress_time: Instant::now(),
             extension: Duration::ZERO,
             extension_count: 0,
+            attempt_count: 0,
             attempted_targets: Vec::new(),
             active_targets: Vec::new(),
             silent_connections: Vec::new(),
@@ -321,7 +328,11 @@ impl Call {
         }
         let report_attempt = |target, error: Option<&Error>| match error {
             Some(error) => self.record_error(error),
-            None => self.state.lock().attempted_targets.push(target),
+            None => {
+                let mut state = self.state.lock();
+                state.attempt_count = state.attempt_count.saturating_add(1);
+                state.attempted_targets.push(target);
+            }
         };
         self.pool.acquire_connection(targets, Some(&self.request), report_attempt).await
     }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -119,13 +120,24 @@ pub trait RequestHandler: Send + Sync + 'static {
 pub struct FrameSink {
     sender: mpsc::Sender<Bytes>,
     session: Option<Arc<Session>>,
+    may_be_applied: Arc<AtomicBool>,
 }
 
 impl FrameSink {
     /// Returns a sink and the receiver of its encoded frames. Dropping the receiver cancels.
     pub fn create_channel() -> (Self, mpsc::Receiver<Bytes>) {
         let (sender, receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
-        (Self { sender, session: None }, receiver)
+        (Self { sender, session: None, may_be_applied: Arc::default() }, receiver)
+    }
+
+    /// Notes that the request may have taken effect, whatever error ends its reply.
+    pub fn mark_possible_effect(&self) {
+        self.may_be_applied.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether [`Self::mark_possible_effect`] has been called.
+    pub fn has_possible_effect(&self) -> bool {
+        self.may_be_applied.load(Ordering::Relaxed)
     }
 
     /// Encodes and sends `frame`. Fails with `Unavailable` if the call is cancelled.

@@ -43,7 +43,7 @@ pub(super) async fn serve_request(
         Err(error) if error.kind == ErrorKind::PermissionDenied => {
             return build_error_response(StatusCode::UNAUTHORIZED, &error);
         }
-        Err(error) => return build_error_response(choose_status(error.kind), &error),
+        Err(error) => return build_error_response(choose_status(&error), &error),
     };
     let result = async {
         let (body, _permit) = upload?.into_parts();
@@ -55,7 +55,7 @@ pub(super) async fn serve_request(
             session.mark_served();
             build_json_response(StatusCode::OK, session.track_delivery(body))
         }
-        Err(error) => build_error_response(choose_status(error.kind), &error),
+        Err(error) => build_error_response(choose_status(&error), &error),
     }
 }
 
@@ -77,9 +77,12 @@ fn find_bearer_token(head: &Parts) -> Result<&str> {
     }
 }
 
-fn choose_status(kind: ErrorKind) -> StatusCode {
+fn choose_status(error: &Error) -> StatusCode {
     use ErrorKind::*;
-    match kind {
+    match error.kind {
+        Corrupt | Io | Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        // A status below 500 says that nothing was applied.
+        _ if error.may_be_applied => StatusCode::SERVICE_UNAVAILABLE,
         InvalidArgument | SqlError | Unsupported | LimitExceeded => StatusCode::BAD_REQUEST,
         TokenExpired => StatusCode::UNAUTHORIZED,
         PermissionDenied => StatusCode::FORBIDDEN,
