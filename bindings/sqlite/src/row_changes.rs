@@ -5,6 +5,8 @@
 //! retried and forced. `journal/decisions/extension-row-changes.md` has the alternatives.
 
 mod causes;
+mod children;
+mod collations;
 mod deltas;
 mod events;
 mod foreign_keys;
@@ -37,6 +39,7 @@ use lazypage_core::{PageSet, Result, bail};
 use lazypage_sqlite_format::diff::{Comparison, Record, TransactionPages, TreeChanges};
 
 use self::causes::{TriggerWrites, find_causes};
+pub use self::collations::ReplacedCollations;
 use self::deltas::{add_default_values, read_unchanged_rows};
 use self::events::{EventsByRow, StatementRun};
 use self::hidden_writes::{list_hidden_writes, list_unconfirmed_columns};
@@ -52,7 +55,7 @@ use self::schema::Schema;
 use self::script::{ScriptInputs, record_best_script};
 use self::table::{COLUMNS_SQL, Table};
 use crate::row_log::{LoggedStatement, TransactionLog};
-use crate::words::rename_schemas;
+use crate::words::{has_keyword, rename_schemas};
 use crate::write_statement::WriteStatement;
 
 /// What is known of a transaction, besides its pages.
@@ -70,6 +73,7 @@ pub struct Commit<'a> {
     /// The other settings of its connection that a script needs.
     pub settings: Settings,
     pub overrides: Overrides,
+    pub replaced_collations: ReplacedCollations,
     pub temporary_view_names: BTreeSet<String>,
 }
 
@@ -209,6 +213,14 @@ impl ChangedRecords {
             let (counters, runs, events, reads) = (&counters.new_records, &runs, &events, &reads);
             let inputs = ScriptInputs { commit, tables, counters, runs, events, reads, derivation };
             record_best_script(&inputs, causes.as_ref(), |script| {
+                // The guards of the schema compare its names, and need the built-in NOCASE.
+                let statements =
+                    script.statements.iter().filter(|it| !has_keyword(&it.sql, &["sqlite_schema"]));
+                commit.replaced_collations.check_statements(
+                    replica,
+                    statements,
+                    script.settings,
+                )?;
                 record_script(Script { based_on: based_on.clone(), ..script })
             })
         });

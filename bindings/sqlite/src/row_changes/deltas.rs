@@ -24,8 +24,6 @@ pub struct RowDeltas<'a> {
     pub deleted: Vec<&'a Record>,
     pub updated: Vec<UpdatedRow<'a>>,
     pub inserted: Vec<&'a Record>,
-    /// The rows of `deleted` whose key is inserted again.
-    pub reused: Vec<&'a Record>,
     /// The number of inserted and updated rows without an event.
     pub unobserved_count: usize,
     /// Whether a row may replace a deleted one: it has its key, or no DELETE was reported for that.
@@ -36,7 +34,7 @@ impl<'a> RowDeltas<'a> {
     pub fn new(table: &Table, changes: &'a TreeChanges, events: &'a EventsByRow<'a>) -> Self {
         let mut old_by_key: BTreeMap<_, _> =
             changes.old_records.iter().map(|old| (table.format_key(old), old)).collect();
-        let mut deltas = Self::default();
+        let (mut deltas, mut reused) = (Self::default(), Vec::new());
         for new in &changes.new_records {
             let events = events.find_events(table, new);
             deltas.unobserved_count += usize::from(events.is_none());
@@ -47,16 +45,16 @@ impl<'a> RowDeltas<'a> {
                     deltas.updated.push(UpdatedRow { old, new, events });
                 }
                 old => {
-                    deltas.reused.extend(old);
+                    reused.extend(old);
                     deltas.inserted.push(new);
                 }
             }
         }
         let has_delete_event =
             |old: &&Record| events.find_events(table, old).is_some_and(|it| it.is_deleted);
-        deltas.has_replaced_row = !deltas.reused.is_empty()
+        deltas.has_replaced_row = !reused.is_empty()
             || !(changes.new_records.is_empty() || old_by_key.values().all(has_delete_event));
-        deltas.deleted = old_by_key.into_values().chain(deltas.reused.iter().copied()).collect();
+        deltas.deleted = old_by_key.into_values().chain(reused).collect();
         deltas
     }
 }

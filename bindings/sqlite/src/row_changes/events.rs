@@ -103,8 +103,8 @@ impl<'a> StatementRun<'a> {
         })
     }
 
-    /// Returns whether it may have given a row of `table`, its target, another key.
-    pub fn may_move_rows(&self, table: &Table) -> bool {
+    /// Returns whether it may have changed a column of `table`, its target, that `is_selected`.
+    fn may_change_columns(&self, table: &Table, is_selected: impl Fn(&str) -> bool) -> bool {
         let Some(write) = self.write else { return false };
         let (text, equalities) = (&self.logged.text, list_equalities(write.condition));
         let keeps_value = |name: &str, expression: &str| {
@@ -116,6 +116,12 @@ impl<'a> StatementRun<'a> {
                 || expression.eq_ignore_ascii_case(&format!("excluded.{name}"))
                     && table.is_rowid(name)
         };
+        let mut assignments = write.assignments.iter();
+        assignments.any(|(name, expression)| is_selected(name) && !keeps_value(name, expression))
+    }
+
+    /// Returns whether it may have given a row of `table`, its target, another key.
+    pub fn may_move_rows(&self, table: &Table) -> bool {
         let is_key = |name: &str| match table.get_rowid_name() {
             Some(_) => table.is_rowid(name),
             None => table
@@ -123,10 +129,7 @@ impl<'a> StatementRun<'a> {
                 .iter()
                 .any(|column| column.is_in_primary_key && column.name.eq_ignore_ascii_case(name)),
         };
-        write
-            .assignments
-            .iter()
-            .any(|(name, expression)| is_key(name) && !keeps_value(name, expression))
+        self.may_change_columns(table, is_key)
     }
 
     /// See [`supplies_rowid`].
@@ -174,6 +177,15 @@ impl<'a> RowEvents<'a> {
     pub fn is_other_row(&self, table: &Table) -> bool {
         (self.has_assigned_rowid && table.get_rowid_name().is_some())
             || self.updates.iter().any(|run| run.may_move_rows(table))
+    }
+
+    /// Returns how many of its updates may have changed a column that `is_selected`.
+    pub fn count_possible_changes(
+        &self,
+        table: &Table,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> usize {
+        self.updates.iter().filter(|run| run.may_change_columns(table, &is_selected)).count()
     }
 
     /// Returns whether the row can only exist because its DELETE was rolled back.

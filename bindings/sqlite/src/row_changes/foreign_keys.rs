@@ -2,7 +2,8 @@
 //!
 //! The derived script runs with foreign keys off, since its rows include their actions. So it ends
 //! with one check for each key value that a child has gained or a parent has lost, and one for the
-//! foreign keys that are added later. `orphans.rs` checks the rows that it writes.
+//! foreign keys that are added later. `orphans.rs` checks the rows that it writes, and `children.rs`
+//! the keys that it has given to another row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use lazypage_sqlite_format::diff::{Record, TreeChanges};
 use lazypage_sqlite_format::quote_identifier;
 use serde_json::json;
 
-use super::read_table;
+use super::children::ParentKey;
 use super::table::{Column, Table};
 
 /// One row for each column of each foreign key. Without a named column, the parent's primary key applies.
@@ -106,10 +107,6 @@ impl KeyColumns {
         format!("SELECT {results} FROM {} WHERE {condition}", quote_identifier(&self.table))
     }
 
-    fn format_search(&self) -> String {
-        format!("EXISTS ({})", self.format_query("1"))
-    }
-
     /// Returns these columns, or `None` if they belong to another table than `table`.
     pub fn find_columns<'a>(&self, table: &'a Table) -> Result<Option<Vec<&'a Column>>> {
         let find_column = |name: &String| {
@@ -171,42 +168,29 @@ impl ForeignKey {
         has_lost_key(&self.parent) && has_lost_key(&self.child)
     }
 
-    /// Returns a query of the children of each of `reused`, the deleted rows of `table` whose keys
-    /// belong to new rows. A conflict then lists a child that another device gave to a deleted row.
-    pub fn build_child_queries(
-        &self,
-        replica: &Replica,
-        table: &Table,
-        reused: &[&Record],
-    ) -> Result<Vec<Statement>> {
-        let list_keys =
-            |old| self.parent.list_surplus_values(table, std::slice::from_ref(old), &[]);
-        let keys = reused.iter().copied().map(list_keys).collect::<Result<Vec<_>>>()?.concat();
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        // An index of the foreign key has these columns, so the query needs no further page.
-        let child = read_table(replica, &self.child.table)?;
-        let names =
-            child.get_rowid_name().into_iter().chain(self.child.columns.iter().map(|it| &**it));
-        let sql = self.child.format_query(&Vec::from_iter(names.map(quote_identifier)).join(", "));
-        Ok(keys
-            .into_iter()
-            .map(|parameters| Statement { parameters, ..Statement::new(&sql) })
-            .collect())
-    }
-
     /// Returns the guards for the changes of `table`. Each is a `Conflict` if it returns no row.
-    pub fn build_guards(&self, table: &Table, changes: &TreeChanges) -> Result<Vec<Statement>> {
+    /// `parent_key` is present if `table` is the parent.
+    pub fn build_guards(
+        &self,
+        table: &Table,
+        changes: &TreeChanges,
+        parent_key: Option<&ParentKey>,
+    ) -> Result<Vec<Statement>> {
         let TreeChanges { old_records, new_records } = changes;
-        let gained_values = self.child.list_surplus_values(table, new_records, old_records)?;
-        let lost_values = self.parent.list_surplus_values(table, old_records, new_records)?;
-        if gained_values.is_empty() && lost_values.is_empty() {
-            return Ok(Vec::new());
+        let build_guard = |child_query: String, values| {
+            let parent_query = self.parent.format_query("1");
+            let condition = format!("EXISTS ({parent_query}) OR NOT EXISTS ({child_query})");
+            build_orphan_guard(&condition, values)
+        };
+        let mut guards = Vec::new();
+        for values in self.child.list_surplus_values(table, new_records, old_records)? {
+            guards.push(build_guard(self.child.format_query("1"), values));
         }
-        let (parent, child) = (self.parent.format_search(), self.child.format_search());
-        let condition = format!("{parent} OR NOT {child}");
-        let build_guard = |parameters| build_orphan_guard(&condition, parameters);
-        Ok(gained_values.into_iter().chain(lost_values).map(build_guard).collect())
+        if let Some(parent_key) = parent_key {
+            for values in self.parent.list_surplus_values(table, old_records, new_records)? {
+                guards.push(build_guard(parent_key.format_child_query("1", &values), values));
+            }
+        }
+        Ok(guards)
     }
 }

@@ -262,6 +262,8 @@ impl<'a> Reads<'a> {
     /// `query_count` queries.
     fn run_query(&self, query: Statement, query_count: usize) -> Result<TokenQuery> {
         let (statements, settings) = (vec![query], self.commit.settings);
+        let Commit { replica, replaced_collations, .. } = self.commit;
+        replaced_collations.check_statements(replica, statements.iter(), settings)?;
         let divisor = query_count.div_ceil(QUERIES_PER_LIMIT).max(1);
         let mut token = self.commit.base.borrow().record_queries(
             Script { statements, settings, ..Script::default() },
@@ -310,6 +312,7 @@ impl<'a> Reads<'a> {
             *all_pages |= &**pages;
         }
         let add_index_checks = |tree: &TreeRanges, tree_name, checks: &mut Vec<_>| {
+            self.commit.replaced_collations.check_index(replica, tree_name)?;
             for query in tree.build_index_queries(&table, tree_name)? {
                 let mut check = run_query(query, checks)?;
                 // Its records would mean nothing in a listing.

@@ -221,8 +221,12 @@ pub fn add_replayed_events(
     };
     let settings = commit.settings.with(Setting::ForeignKeys, commit.enforces_foreign_keys);
     let record_runs = |replacements: &BTreeMap<&str, String>| {
-        let statements =
+        let statements: Vec<_> =
             runs.iter().map(|run| build_statement(run, replacements)).collect::<Option<_>>()?;
+        commit
+            .replaced_collations
+            .check_statements(commit.replica, statements.iter(), settings)
+            .ok()?;
         commit
             .base
             .borrow()

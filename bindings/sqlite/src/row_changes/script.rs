@@ -8,6 +8,7 @@ use lazypage_core::script::{Derivation, DerivedKind, Setting, StatementDerivatio
 use lazypage_sqlite_format::diff::Record;
 
 use super::causes::{Causes, have_same_changes};
+use super::children::ParentKey;
 use super::deltas::RowDeltas;
 use super::events::{EventsByRow, RowEvents, StatementRun};
 use super::foreign_keys::{build_new_key_guard, read_foreign_keys};
@@ -216,14 +217,17 @@ pub fn build_script(
             add_write(table.build_insert(new), new, INSERT_RANK, kind);
         }
         for foreign_key in foreign_keys.iter() {
-            guards.extend(foreign_key.build_guards(table, changes)?);
+            let parent_key = ParentKey::find_in_table(commit, foreign_key, table)?;
+            guards.extend(foreign_key.build_guards(table, changes, parent_key.as_ref())?);
             guards.extend(written_rows.build_child_guards(
                 replica,
                 foreign_key,
                 &mut leading_queries,
             )?);
             guards.extend(written_rows.build_parent_guards(foreign_key, &mut leading_queries)?);
-            guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
+            if let Some(parent_key) = parent_key {
+                guards.extend(parent_key.build_child_queries(commit, changes, deltas)?);
+            }
         }
     }
     let table_names = tables.iter().map(|(table, _)| &*table.name);

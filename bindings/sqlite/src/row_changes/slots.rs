@@ -27,8 +27,9 @@ fn list_key_list_slots(words: &[(String, bool)]) -> Option<Vec<Slot>> {
     })))
 }
 
-/// Parses the statements of `table.rs` and `foreign_keys.rs`, and those that a resolution puts in
-/// their place. A parameter is either compared with or assigned to a column, or is in VALUES.
+/// Parses the statements of `table.rs`, `foreign_keys.rs` and `children.rs`, and those that a
+/// resolution puts in their place.
+/// A parameter is either compared with or assigned to a column, or is in VALUES.
 pub fn list_slots(sql: &str) -> Vec<Slot> {
     let words = split_words(sql);
     if let Some(slots) = list_key_list_slots(&words) {
@@ -49,8 +50,10 @@ pub fn list_slots(sql: &str) -> Vec<Slot> {
             parameter if parameter.starts_with('?') => {
                 let number: usize = parameter[1..].parse().unwrap_or(parameter_count + 1);
                 parameter_count = number.max(parameter_count);
-                let column = match previous {
-                    "=" | "IS" => words.get(index.wrapping_sub(2)).map(|it| &it.0),
+                let is_cast = previous == "(" && get_keyword(index.wrapping_sub(2)) == "CAST";
+                let start = if is_cast { index - 2 } else { index };
+                let column = match get_keyword(start.wrapping_sub(1)) {
+                    "=" | "IS" => words.get(start.wrapping_sub(2)).map(|it| &it.0),
                     _ => inserted_columns.get(value_index).copied(),
                 };
                 slots.extend(column.zip(number.checked_sub(1)).map(|(column, index)| Slot {

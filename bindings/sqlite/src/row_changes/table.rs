@@ -16,6 +16,8 @@ pub struct Column {
     pub field_index: Option<usize>,
     pub is_in_primary_key: bool,
     has_real_affinity: bool,
+    /// Whether its affinity is INTEGER, REAL or NUMERIC.
+    pub has_numeric_affinity: bool,
     /// Its collation in the index of the primary key.
     key_collation: Option<String>,
 }
@@ -291,6 +293,7 @@ impl Table {
                 index,
                 is_real,
                 collation,
+                is_numeric,
             ] = &row[..]
             else {
                 bail!(Internal, "unexpected description of a column of {name:?}: {row:?}");
@@ -312,6 +315,7 @@ impl Table {
                     field_index,
                     is_in_primary_key,
                     has_real_affinity: *is_real == Integer(1),
+                    has_numeric_affinity: *is_numeric == Integer(1),
                     key_collation: if let Text(name) = collation {
                         Some(name.clone())
                     } else {
@@ -343,8 +347,9 @@ const KEY_WITHOUT_INDEX: i64 = 0;
 const KEY_WITHOUT_ROWID: i64 = 2;
 
 /// Describes each column of the table `?1`: its name, whether it is generated, its rank in the
-/// primary key, the kind of that key, its position in the key's index, whether it is REAL, and its
-/// collation in that index. Only the index of a table with a rowid has the column -1.
+/// primary key, the kind of that key, its position in the key's index, whether it is REAL, its
+/// collation in that index, and whether its affinity is numeric.
+/// Only the index of a table with a rowid has the column -1.
 pub const COLUMNS_SQL: &str = "
     WITH key_column AS (
         SELECT cid, seqno, coll, key FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name)
@@ -354,5 +359,8 @@ pub const COLUMNS_SQL: &str = "
         (SELECT CASE WHEN count(*) = 0 THEN 0 WHEN min(cid) = -1 THEN 1 ELSE 2 END FROM key_column),
         (SELECT min(seqno) FROM key_column WHERE key_column.cid = info.cid),
         type LIKE '%REAL%' OR type LIKE '%FLOA%' OR type LIKE '%DOUB%',
-        (SELECT coll FROM key_column WHERE key_column.cid = info.cid AND key)
+        (SELECT coll FROM key_column WHERE key_column.cid = info.cid AND key),
+        type LIKE '%INT%' OR NOT (
+            type = '' OR type LIKE '%CHAR%' OR type LIKE '%CLOB%' OR type LIKE '%TEXT%' OR type LIKE '%BLOB%'
+            OR (type LIKE 'ANY' AND (SELECT strict FROM pragma_table_list(?1))))
     FROM pragma_table_xinfo(?1) AS info ORDER BY cid";

@@ -113,6 +113,12 @@ impl Commit<'_> {
 }
 
 impl Target {
+    /// Returns the collation that `column` declares.
+    pub fn get_collation(&self, column: &str) -> &str {
+        let entry = self.column_collations.iter().rfind(|it| it.0.eq_ignore_ascii_case(column));
+        entry.map_or("binary", |(_, collation)| collation)
+    }
+
     /// Returns whether `condition` has an equality for each column of a unique key.
     pub fn selects_one_row(&self, condition: &str) -> bool {
         let equalities = list_equalities(condition);

@@ -90,6 +90,28 @@ impl<'a> Program<'a> {
             })
     }
 
+    /// Returns whether it can delete a row of `table_name`, or change a key of one.
+    pub fn may_remove_keys(&self, table_name: &str) -> bool {
+        self.cascade_table_names.contains(table_name)
+            || self.iterate_writes().any(|write| {
+                write.table_name == table_name
+                    && (write.removes_keys() || write.has_conflict_clause)
+            })
+    }
+
+    /// Returns whether `run` may have stored a key in `table_name`, although no event shows that.
+    pub fn may_hide_stored_keys(&self, run: &StatementRun, table_name: &str) -> bool {
+        let lacks_events =
+            run.has_guessed_rows || run.events.iter().all(|event| *event.table != *table_name);
+        let mut trigger_writes = self.triggers.iter().filter_map(|part| part.write.as_ref());
+        // The event of an update does not show which columns a trigger or a cascade has assigned.
+        trigger_writes.any(|write| write.table_name == table_name && write.assigns_key)
+            || self.iterate_writes().any(|write| {
+                (write.table_name == table_name && write.stores_keys() && lacks_events)
+                    || (write.assigns_key && self.cascade_table_names.contains(table_name))
+            })
+    }
+
     /// Returns the columns that the cursors of `write` can read in a run that succeeds.
     pub fn get_read_columns(&self, write: &TableWrite) -> &Names {
         if write.has_conflict_clause {
@@ -145,7 +167,7 @@ impl<'a> Program<'a> {
 /// The programs of one transaction, by their SQL.
 pub struct Programs<'a> {
     commit: &'a Commit<'a>,
-    foreign_keys: Arc<Vec<ForeignKey>>,
+    pub foreign_keys: Arc<Vec<ForeignKey>>,
     programs: BTreeMap<Arc<str>, Rc<Program<'a>>>,
 }
 

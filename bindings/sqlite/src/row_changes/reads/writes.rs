@@ -8,6 +8,7 @@
 //! - An UPDATE or DELETE whose matching rows a query selects.
 //!
 //! Any other write cursor keeps its ranges, and so does every cursor of a statement that may have failed.
+//! So does the search for the children of a removed key, unless `children.rs` can name that key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -23,6 +24,7 @@ use super::program::{Program, Programs};
 use crate::bound_sql::BoundSql;
 use crate::page_accesses::PageAccesses;
 use crate::row_changes::events::{RowKey, StatementRun};
+use crate::row_changes::foreign_keys::ForeignKey;
 use crate::row_changes::overrides::may_have_call;
 use crate::row_changes::target::Target;
 use crate::row_changes::{Commit, WrittenTable};
@@ -46,6 +48,9 @@ pub struct Writes<'a, 'b> {
     stored_rows: BTreeMap<&'a str, StoredRows>,
     /// The tables in which a statement so far may have deleted a row.
     deleted_table_names: BTreeSet<&'a str>,
+    /// The parent tables in which a removed key may be stored again without an event that shows it. Each
+    /// has the names of a child table and of its foreign key's columns.
+    untracked_parents: Vec<(&'a str, Names)>,
 }
 
 /// Returns the query of what the INSERT `write` reads to compute its rows.
@@ -135,7 +140,27 @@ impl<'a, 'b> Writes<'a, 'b> {
         let programs = runs.iter().map(load_program).collect::<Result<Vec<_>>>()?;
         let superseded_indexes = find_superseded_runs(runs, &programs, tables);
         let (stored_rows, deleted_table_names) = Default::default();
-        Ok(Self { runs, programs, superseded_indexes, stored_rows, deleted_table_names })
+        let mut untracked_parents = Vec::new();
+        for ForeignKey { parent, child } in cache.foreign_keys.iter() {
+            let Some(parent_name) = commit.schema.find_table(&parent.table) else { continue };
+            let may_hide_keys = |(run, program): (&StatementRun, &Option<Rc<Program>>)| {
+                program.as_ref().is_some_and(|it| it.may_hide_stored_keys(run, parent_name))
+                    && !run.logged.has_no_effect
+            };
+            if runs.iter().zip(&programs).any(may_hide_keys) {
+                let mut names = Names::default();
+                child.columns.iter().chain([&child.table]).for_each(|name| names.add_name(name));
+                untracked_parents.push((parent_name, names));
+            }
+        }
+        Ok(Self {
+            runs,
+            programs,
+            superseded_indexes,
+            stored_rows,
+            deleted_table_names,
+            untracked_parents,
+        })
     }
 
     /// Returns whether `write` may match a row that an earlier statement has stored, although the base
@@ -239,6 +264,11 @@ impl<'a, 'b> Writes<'a, 'b> {
         let searches = program.triggers.iter().chain((!is_search_compared).then_some(statement));
         for names in searches.filter_map(|part| part.searched_names.as_ref()) {
             reads.add_read_ranges(names, read_pages);
+        }
+        for (parent_name, child_names) in &self.untracked_parents {
+            if program.may_remove_keys(parent_name) {
+                reads.add_read_ranges(child_names, read_pages);
+            }
         }
         // A deferred foreign key fails a COMMIT instead of its statement.
         let has_succeeded = run.logged.is_outer_write

@@ -1,0 +1,136 @@
+//! Refuses SQL that the replica's SQLite would run with a built-in collation which the application has
+//! replaced.
+//!
+//! SQLite does not report such a replacement. So the connection compares some texts, and its results
+//! must be those of the replica's SQLite.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use lazypage_client::{ReadOptions, Replica, Script, Statement, Value, params};
+use lazypage_core::script::Settings;
+use lazypage_core::{Result, bail};
+
+use crate::host_connection::HostConnection;
+use crate::row_log::TransactionLog;
+use crate::words::has_keyword;
+
+/// Texts that a replacement orders differently from a built-in collation.
+#[rustfmt::skip]
+const SAMPLE_PAIRS: &[(&str, &str)] = &[
+    // One pair for each kind: ASCII case, other case, accents, locales, white space and numbers.
+    ("a", "B"), ("Ä", "ä"), ("f", "é"), ("z", "ä"), ("a", "a "), ("a10", "a2"),
+    // Case.
+    ("A", "a"), ("a", "A"), ("_", "a"), ("É", "é"), ("Ł", "ł"), ("Σ", "σ"), ("Я", "я"), ("ß", "st"),
+    // Normal forms and locales.
+    ("e\u{301}", "f"), ("ch", "d"), ("b", "ａ"), ("い", "ア"), ("一", "啊"),
+    // White space, punctuation and lengths.
+    ("a", "a\t"), (" b", "a"), ("a-c", "ab"), ("aa", "b"),
+];
+/// Every COMMIT checks BINARY, so that check uses only the first pairs. A default index ignores a
+/// replacement of BINARY.
+const BINARY_PAIR_COUNT: usize = 6;
+
+const BUILTIN_NAMES: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
+
+/// For each of [`BUILTIN_NAMES`]: a query that compares the samples.
+static SAMPLE_QUERIES: LazyLock<[String; 3]> = LazyLock::new(|| {
+    BUILTIN_NAMES.map(|name| {
+        let pairs =
+            if name == "BINARY" { &SAMPLE_PAIRS[..BINARY_PAIR_COUNT] } else { SAMPLE_PAIRS };
+        let terms = pairs.iter().map(|(a, b)| format!("('{a}'<'{b}'COLLATE {name})"));
+        format!("SELECT {}", Vec::from_iter(terms).join("||"))
+    })
+});
+
+/// For each of them: the result of its query, and whether the schema may use it.
+static EXPECTATIONS_SQL: LazyLock<String> = LazyLock::new(|| {
+    let queries = BUILTIN_NAMES.iter().zip(&*SAMPLE_QUERIES).map(|(name, sql)| {
+        format!(
+            "{sql}, '{name}' = 'BINARY' OR \
+             EXISTS (SELECT 1 FROM sqlite_schema WHERE instr(upper(sql), '{name}'))"
+        )
+    });
+    Vec::from_iter(queries).join(" UNION ALL ")
+});
+
+/// The built-in collations that a connection has replaced, and that its transaction can have used.
+pub struct ReplacedCollations(Vec<&'static str>);
+
+impl ReplacedCollations {
+    pub fn find_in_connection(
+        connection: HostConnection,
+        replica: &Replica,
+        log: &TransactionLog,
+    ) -> Result<Self> {
+        let expectations = replica.query_catalog(&EXPECTATIONS_SQL, &[])?;
+        let is_named = log.statements.iter().any(|it| has_keyword(&it.text.sql, &["collate"]));
+        let mut names = Vec::new();
+        for ((name, sql), row) in BUILTIN_NAMES.into_iter().zip(&*SAMPLE_QUERIES).zip(expectations)
+        {
+            let may_be_used = is_named || row[1] == Value::Integer(1);
+            if may_be_used && row[0] != connection.query_text(sql)?.into() {
+                names.push(name);
+            }
+        }
+        Ok(Self(names))
+    }
+
+    fn check_name(&self, name: &str) -> Result<()> {
+        if let Some(name) = self.0.iter().find(|other| other.eq_ignore_ascii_case(name)) {
+            bail!(SqlError, "it needs the application's own collation {name}");
+        }
+        Ok(())
+    }
+
+    /// Fails if the program of one of `statements`, or of a trigger that it fires, uses one.
+    pub fn check_statements<'a>(
+        &self,
+        replica: &Replica,
+        statements: impl Iterator<Item = &'a Statement> + Clone,
+        settings: Settings,
+    ) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let names = statements.clone().flat_map(|statement| &statement.bind);
+        let parameters = Vec::from_iter(names.map(|name| (name.clone(), Value::Null)));
+        let mut known_texts = BTreeSet::new();
+        for statement in statements.filter(|it| known_texts.insert(&it.sql)) {
+            let explanation = Statement {
+                parameters: statement.parameters.clone(),
+                ..Statement::new(format!("EXPLAIN {}", statement.sql))
+            };
+            let (statements, parameters) = (vec![explanation], parameters.clone());
+            let script = Script { statements, parameters, settings, ..Script::default() };
+            for instruction in replica.query_script(&script, ReadOptions::default())?.rows.rows {
+                let Some(Value::Text(operand)) = instruction.get(5) else { continue };
+                list_collations(operand).into_iter().try_for_each(|name| self.check_name(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the index or WITHOUT ROWID table `name` is ordered by one.
+    pub fn check_index(&self, replica: &Replica, name: &str) -> Result<()> {
+        const COLLATIONS_SQL: &str = "SELECT coll FROM pragma_index_xinfo(?)";
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        replica.query_catalog(COLLATIONS_SQL, params![name])?.iter().flatten().try_for_each(|it| {
+            if let Value::Text(name) = it { self.check_name(name) } else { Ok(()) }
+        })
+    }
+}
+
+/// Returns the collations in the operand P4 of an instruction. EXPLAIN shows one collation as
+/// `NOCASE-8`, and those of a key as `k(3,-NOCASE,N.RTRIM,B)`, in which `B` is BINARY.
+fn list_collations(operand: &str) -> Vec<&str> {
+    match (operand.strip_prefix("k("), operand.rsplit_once('-')) {
+        (Some(key), _) => Vec::from_iter(
+            key.split([',', '-', '.', ')']).map(|name| if name == "B" { "BINARY" } else { name }),
+        ),
+        (None, Some((name, "8" | "16LE" | "16BE"))) => vec![name],
+        _ => Vec::new(),
+    }
+}
