@@ -50,8 +50,7 @@ those tables, and assumes nothing about which ones SQLite renumbers.
 - **Own writes.** A view has rows of the device's writes that its snapshot lacks. `replica/src/row_origins.rs` names those writes, using the
   dependency index. Naming every live write would be quadratic in the outbox. The first version searched only the outbox, and 22 of 30 edits in
   `rowids/own_sequential_number_conflicts` conflicted: a sync had removed the insert while the edit ran. The last 64 removed commits now count too.
-- **Read tokens.** A token has its snapshot and the rowids that its queries returned. They come from the cursors whose loop contains the
-  result instruction, and from rowid columns. Any other cursor can stand on a rejected neighbor, as after a sort.
+- **Read tokens.** A token has its snapshot and the rowids that its queries returned. [token-source-rows.md](token-source-rows.md) says how it finds them.
 - **Resolutions.** A resolved write keeps its original view, and accepts each listed row as of that row's insert. Release 0.3.0 moved the whole view
   forward, and needed a complete report of reuses for that. Now a row that no refusal has named only causes another conflict.
 

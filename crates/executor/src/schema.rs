@@ -18,6 +18,7 @@ use self::definition::{TableDefinition, load_table};
 use self::ordinary_tables::OrdinaryTables;
 pub use self::table::{Column, FullTextTable, RowidColumn, Table};
 use self::virtual_tables::Loader;
+pub use self::virtual_tables::find_option;
 
 /// The table that names the tables whose rowids are assigned at commit.
 pub const SEQUENTIAL_TABLE: &str = "lazypage_sequential_table";

@@ -8,7 +8,6 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use lazypage_core::Result;
-use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{ColumnTag, Setting, Settings, Value};
 use lazypage_patched_sqlite::authorizer::Accesses;
 use lazypage_patched_sqlite::time_zone::names_zone_modifier;
@@ -268,15 +267,7 @@ impl Session {
             && !verb.is_transaction_control()
             && (verb != Verb::Pragma || may_write(sql));
         let origins = compiled.list_column_origins();
-        let rowid_columns = origins.iter().enumerate().filter_map(|(index, origin)| {
-            let (table, column) = origin.as_ref()?;
-            Some((index, self.handle.find_rowid_root(table, column)?))
-        });
-        // SQLite reports the origins of only one SELECT of a UNION.
-        let has_union = |sql: &str| tokenize(sql).any(|token| token.is_keyword("UNION"));
-        let has_one_origin = !has_union(sql) && !views.iter().any(|sql| has_union(sql));
         let statement = Rc::new(PreparedStatement {
-            rowid_columns: rowid_columns.filter(|_| has_one_origin).collect(),
             column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
             origin_tags: origins
                 .iter()

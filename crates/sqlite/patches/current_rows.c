@@ -1,5 +1,5 @@
 /*
-** Finds the rows on which a running statement's read cursors stand. src/sqlite/current_rows.rs calls it.
+** Finds the rows on which the read cursors of an INSERT stand. src/current_rows.rs calls it.
 */
 
 /* Returns the table of the main database that has the b-tree `root_page`, or 0. See shared_schema.c. */
@@ -23,20 +23,25 @@ const char *lazypage_sqlite3_find_table_name(sqlite3 *db, unsigned int root_page
   return lazypageIsKeyedByRowid(table) ? table->zName : 0;
 }
 
-/* Returns the root page of `table_name` if `column_name` is its rowid and only key, or else 0. */
-unsigned int lazypage_sqlite3_find_rowid_root(sqlite3 *db, const char *table_name,
-                                              const char *column_name) {
+/* Returns the declared name of `table_name` if `column_name` is its rowid and only key, or else 0. */
+const char *lazypage_sqlite3_find_table_with_rowid(sqlite3 *db, const char *table_name,
+                                                   const char *column_name) {
   Table *table = sqlite3FindTable(db, table_name, "main");
   int column;
   if (!lazypageIsKeyedByRowid(table)) return 0;
   column = sqlite3ColumnIndex(table, column_name);
-  return (column < 0 ? sqlite3IsRowid(column_name) : column == table->iPKey) ? table->tnum : 0;
+  return (column < 0 ? sqlite3IsRowid(column_name) : column == table->iPKey) ? table->zName : 0;
+}
+
+/* Parses the cell of the valid `cursor`, which a seek does not do, and sqlite3BtreePayloadFetch() requires. */
+static int lazypageHasOverflowPage(BtCursor *cursor) {
+  getCellInfo(cursor);
+  return cursor->info.nLocal < cursor->info.nPayload;
 }
 
 /* Sets `rowid` and returns 1 if `cursor` stands on a row. It reads no page. */
 static int lazypageReadCursorRowid(sqlite3 *db, VdbeCursor *cursor, i64 *rowid) {
   BtCursor *btree_cursor = cursor->uc.pCursor;
-  u32 local_size;
   if (cursor->deferredMoveto) {
     *rowid = cursor->movetoTarget;
     return 1;
@@ -47,45 +52,21 @@ static int lazypageReadCursorRowid(sqlite3 *db, VdbeCursor *cursor, i64 *rowid) 
     /* A failed lookup ends on a neighbor. */
     return cursor->seekResult == 0;
   }
-  sqlite3BtreePayloadFetch(btree_cursor, &local_size);
-  return local_size == sqlite3BtreePayloadSize(btree_cursor) &&
-         lazypageFindRowidTable(db, cursor->pgnoRoot) &&
+  return !lazypageHasOverflowPage(btree_cursor) && lazypageFindRowidTable(db, cursor->pgnoRoot) &&
          sqlite3VdbeIdxRowid(db, btree_cursor, rowid) == SQLITE_OK;
-}
-
-/*
-** Returns whether the program is in a loop or lookup of the cursor `index`. Outside, as after a sort or
-** an aggregation, the cursor may stand on a row that the query has rejected.
-*/
-static int lazypageIsInCursorLoop(const Vdbe *vdbe, int index) {
-  const Op *op;
-  for (op = vdbe->aOp; op < &vdbe->aOp[vdbe->pc]; op++) {
-    if (op->p1 != index || op->p2 < vdbe->pc) continue;
-    switch (op->opcode) {
-      case OP_Rewind: case OP_Last: case OP_SeekRowid:
-      case OP_SeekLT: case OP_SeekLE: case OP_SeekGE: case OP_SeekGT:
-        return 1;
-    }
-  }
-  return 0;
 }
 
 typedef void (*lazypage_cursor_visitor)(void *context, unsigned int root_page, sqlite3_int64 rowid);
 
-/*
-** Visits the current row of each read cursor on the main database. `statement` has just returned a row.
-** Null stands for the statement whose change the preupdate hook is reporting.
-*/
-void lazypage_sqlite3_visit_current_rows(sqlite3 *db, sqlite3_stmt *statement,
-                                         lazypage_cursor_visitor visit, void *context) {
-  Vdbe *vdbe = statement ? (Vdbe *)statement : db->pPreUpdate->v;
+/* Visits the current row of each read cursor on the main database. The preupdate hook must be running. */
+void lazypage_sqlite3_visit_current_rows(sqlite3 *db, lazypage_cursor_visitor visit, void *context) {
+  Vdbe *vdbe = db->pPreUpdate->v;
   int index;
   for (index = 0; index < vdbe->nCursor; index++) {
     VdbeCursor *cursor = vdbe->apCsr[index];
     i64 rowid;
     if (cursor == 0 || cursor->eCurType != CURTYPE_BTREE || cursor->isEphemeral) continue;
     if (cursor->iDb != 0 || cursor->nullRow || (cursor->uc.pCursor->curFlags & BTCF_WriteFlag)) continue;
-    if (statement && !lazypageIsInCursorLoop(vdbe, index)) continue;
     if (lazypageReadCursorRowid(db, cursor, &rowid)) visit(context, cursor->pgnoRoot, rowid);
   }
 }

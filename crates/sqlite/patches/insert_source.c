@@ -50,6 +50,9 @@ static void lazypageHashCursor(LazypageInsertSource *source, VdbeCursor *cursor)
     source->lacks_keys = 1;
   } else if (cursor->isTable) {
     lazypageHashInteger(source, (u64)sqlite3BtreeIntegerKey(cursor->uc.pCursor), 8);
+  } else if (lazypageHasOverflowPage(cursor->uc.pCursor)) {
+    /* The end of the key is in a page that the statement may not have read. */
+    source->lacks_keys = 1;
   } else {
     u32 index, byte_count;
     const u8 *bytes = sqlite3BtreePayloadFetch(cursor->uc.pCursor, &byte_count);

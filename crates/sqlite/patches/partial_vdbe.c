@@ -247,8 +247,10 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
 /* Handles the error *pRc of `pOp`. Returns the address at which to continue, or -1. */
 static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
   BtShared *pBt = lazypage_get_main_tree(p->db);
-  int address = -1;
-  int isVirtual = pOp->opcode==OP_VUpdate || pOp->opcode==OP_VFilter || pOp->opcode==OP_VNext;
+  int address = -1, isVirtual;
+  /* After an interrupt at the start of a trigger, `pOp` is the address before its program. */
+  if( *pRc==SQLITE_INTERRUPT ) return -1;
+  isVirtual = pOp->opcode==OP_VUpdate || pOp->opcode==OP_VFilter || pOp->opcode==OP_VNext;
   if( *pRc!=SQLITE_IOERR_READ && !(isVirtual && lazypage_has_miss(pBt)) ) return -1;
   switch( pOp->opcode ){
     case OP_NotExists: case OP_SeekRowid: case OP_SeekGE: case OP_SeekLE: {

@@ -38,8 +38,6 @@ pub struct CallbackState {
     pub random_state: Cell<u64>,
     /// Whether the latest failed statement kept its earlier changes, as OR FAIL does.
     pub keeps_failed_changes: Cell<bool>,
-    /// The statement whose row is being visited.
-    pub(crate) visited_statement: Cell<Option<*mut ffi::sqlite3_stmt>>,
     /// The connection, once the callbacks are installed.
     db: Cell<*mut ffi::sqlite3>,
     pub local_time: RefCell<LocalTime>,
@@ -57,7 +55,6 @@ impl CallbackState {
             read_timer: RefCell::default(),
             random_state: Cell::default(),
             keeps_failed_changes: Cell::default(),
-            visited_statement: Cell::default(),
             db: Cell::default(),
             local_time: RefCell::default(),
             error: RefCell::default(),

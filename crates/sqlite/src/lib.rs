@@ -17,6 +17,7 @@ mod observer;
 mod partial;
 mod read_trace;
 pub mod shared_schema;
+mod source_rows;
 pub mod stack;
 mod statement;
 pub mod time_zone;
@@ -32,5 +33,6 @@ pub use observer::{
     VirtualUpdate,
 };
 pub use read_trace::CellTrace;
+pub use source_rows::SourceTable;
 pub use statement::CompiledStatement;
 pub use value::ValueRef;

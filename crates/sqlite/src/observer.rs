@@ -150,7 +150,7 @@ impl PendingChange<'_> {
     /// Returns the current row of each read cursor of the running statement.
     pub fn list_current_rows(&self) -> Vec<CursorRow> {
         // SAFETY: the hook is running.
-        unsafe { list_current_rows(self.db, std::ptr::null_mut()) }
+        unsafe { list_current_rows(self.db) }
     }
 
     /// Returns the table that has the b-tree `root_page`, if its rowid is its only key.

@@ -273,10 +273,7 @@ impl CompiledStatement {
                     None => return handle.check_code(SQLITE_NOMEM),
                 }
             }
-            handle.callbacks.visited_statement.set(Some(raw));
-            let result = visit_row(&row);
-            handle.callbacks.visited_statement.set(None);
-            result?;
+            visit_row(&row)?;
             row.clear();
         }
     }

@@ -26,8 +26,6 @@ enum KeyOrigin {
     Explicit,
     /// It is a hidden rowid that was chosen for the row of a SELECT. That row may have had the same one.
     Renumbered,
-    /// The source row has the same rowid, in the table with this index in [`KeyRecorder::names`].
-    Copied(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +43,8 @@ struct RowEntry {
     /// Otherwise the keys are indexes in [`KeyRecorder::primary_keys`].
     has_rowids: bool,
     operation: RowOperation,
+    /// If the source rows of these inserts have the same rowids: an index in [`KeyRecorder::copy_sources`].
+    sources_index: Option<u32>,
     first_key: i64,
     last_key: i64,
 }
@@ -82,9 +82,8 @@ enum CopyState {
     BeforeFirstRow,
     Copying {
         target_index: u32,
-        source_index: u32,
-        /// The b-tree whose cursor has had each new rowid.
-        root_page: u32,
+        /// Each b-tree whose cursor has had all new rowids, with its table's index in [`KeyRecorder::names`].
+        sources: Vec<(u32, u32)>,
     },
 }
 
@@ -93,6 +92,8 @@ pub struct KeyRecorder {
     names: Vec<String>,
     row_entries: Vec<RowEntry>,
     table_entries: Vec<TableEntry>,
+    /// For each statement that has copied rows: the indexes in `names` of their source tables.
+    copy_sources: Vec<Vec<u32>>,
     /// The bounds of the keys that `row_entries` had no room for. No rollback undoes them.
     excess_entries: BTreeMap<(u32, RowOperation), RowEntry>,
     primary_keys: Vec<Vec<Value>>,
@@ -133,11 +134,12 @@ impl KeyRecorder {
     /// Keeps the statement's changes. `savepoint` is its operation (`BEGIN`, `RELEASE` or `ROLLBACK`)
     /// and name, as the authorizer reports them.
     pub fn end_statement(&mut self, savepoint: Option<&(String, String)>) {
-        if let CopyState::Copying { target_index, source_index, .. } = self.copy_state {
+        if let CopyState::Copying { target_index, sources } = std::mem::take(&mut self.copy_state) {
             let entries = self.row_entries[self.statement_start.row_count..].iter_mut();
             for entry in entries.filter(|entry| entry.name_index == target_index) {
-                entry.operation = RowOperation::Insert(KeyOrigin::Copied(source_index));
+                entry.sources_index = Some(self.copy_sources.len() as u32);
             }
+            self.copy_sources.push(sources.into_iter().map(|(_, name_index)| name_index).collect());
         }
         let Some((operation, name)) = savepoint else { return };
         if operation == "BEGIN" {
@@ -208,22 +210,23 @@ impl KeyRecorder {
         root_pages: &[u32],
         find_name: impl Fn(u32) -> Option<String>,
     ) {
-        match self.copy_state {
-            CopyState::Copying { root_page, .. } if root_pages.contains(&root_page) => {}
-            CopyState::BeforeFirstRow
-                if let Some((root_page, source)) =
-                    root_pages.iter().find_map(|page| Some((*page, find_name(*page)?))) =>
-            {
-                let [target_index, source_index] =
-                    [&target.name, &source].map(|name| self.intern_name(name));
-                self.copy_state = CopyState::Copying { target_index, source_index, root_page };
+        let (target_index, mut sources) = match std::mem::take(&mut self.copy_state) {
+            CopyState::NotCopying => return,
+            CopyState::Copying { target_index, sources } => (target_index, sources),
+            CopyState::BeforeFirstRow => {
+                let target_index = self.intern_name(&target.name);
                 // A BEFORE trigger has already changed the target.
                 let entries = &self.row_entries[self.statement_start.row_count..];
                 if entries.iter().any(|entry| entry.name_index == target_index) {
-                    self.copy_state = CopyState::NotCopying;
+                    return;
                 }
+                let find_source = |page: &u32| Some((*page, self.intern_name(&find_name(*page)?)));
+                (target_index, root_pages.iter().filter_map(find_source).collect())
             }
-            _ => self.copy_state = CopyState::NotCopying,
+        };
+        sources.retain(|(root_page, _)| root_pages.contains(root_page));
+        if !sources.is_empty() {
+            self.copy_state = CopyState::Copying { target_index, sources };
         }
     }
 
@@ -261,6 +264,7 @@ impl KeyRecorder {
                 name_index,
                 has_rowids,
                 operation,
+                sources_index: None,
                 first_key: key,
                 last_key: key,
             });
@@ -271,6 +275,7 @@ impl KeyRecorder {
         let kind = (entry.name_index, entry.operation);
         if let Some(last) = self.row_entries[self.statement_start.row_count..].last_mut()
             && (last.name_index, last.operation) == kind
+            && last.sources_index.is_none()
             && last.last_key.checked_add(1) == Some(entry.first_key)
         {
             last.last_key = entry.last_key;
@@ -292,6 +297,7 @@ impl KeyRecorder {
                 name_index,
                 has_rowids: true,
                 operation: RowOperation::Insert(KeyOrigin::Renumbered),
+                sources_index: None,
                 first_key: 1,
                 last_key,
             });
@@ -305,8 +311,7 @@ impl KeyRecorder {
 
     /// Returns whether a statement has copied rows, with their rowids, from any table.
     pub fn has_copied_rows(&self) -> bool {
-        let mut operations = self.row_entries.iter().map(|entry| entry.operation);
-        operations.any(|operation| matches!(operation, RowOperation::Insert(KeyOrigin::Copied(_))))
+        self.row_entries.iter().any(|entry| entry.sources_index.is_some())
     }
 
     /// Returns the name that the table `name` had before the transaction, unless that has created it.

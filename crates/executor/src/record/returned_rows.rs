@@ -1,54 +1,50 @@
-//! Finds the table rows that a query returns, for its read token.
+//! Names the table rows from which a query has computed its result, for its read token.
 
-use std::collections::BTreeMap;
+use lazypage_core::Result;
+use lazypage_core::script::{RowBasis, TableRowids};
+use lazypage_patched_sqlite::SourceTable;
 
-use lazypage_core::script::{RowBasis, RowidSet, TableRowids};
-use lazypage_patched_sqlite::{Handle, ValueRef};
+use crate::schema::find_option;
+use crate::session::Session;
 
-use crate::statement::PreparedStatement;
+/// A token has at most this many rowid ranges of a table for each returned row. So the token of an
+/// aggregate stays small, however many rows it has read.
+const RANGE_COUNT_PER_ROW: usize = 8;
 
-/// Beyond this many ranges in one b-tree, the token also covers the rows between them.
-const MAX_RANGE_COUNT: usize = 1024;
-
+#[derive(Default)]
 pub struct ReturnedRows {
-    /// See [`PreparedStatement::rowid_columns`].
-    rowid_columns: Vec<(usize, u32)>,
-    /// By the root page of a table or index.
-    rowids: BTreeMap<u32, RowidSet>,
+    pub row_count: usize,
+    pub source_tables: Vec<SourceTable>,
 }
 
 impl ReturnedRows {
-    pub fn new(prepared: &PreparedStatement) -> Self {
-        Self { rowid_columns: prepared.rowid_columns.clone(), rowids: BTreeMap::new() }
-    }
-
-    /// Adds the sources of `row`, which the running query has just returned. Its cursors show them,
-    /// unless it is sorted or aggregated. Then only its rowid columns do.
-    pub fn add_row(&mut self, row: &[ValueRef<'_>], handle: &Handle) {
-        let stated_rows = self.rowid_columns.iter().filter_map(|&(index, root_page)| {
-            let ValueRef::Integer(rowid) = row[index] else { return None };
-            Some((root_page, rowid))
-        });
-        for (root_page, rowid) in stated_rows.chain(handle.list_source_rows()) {
-            let rowids = self.rowids.entry(root_page).or_default();
-            if !rowids.contains(rowid) {
-                rowids.insert(rowid);
-            }
-            if rowids.count_ranges() > 4 * MAX_RANGE_COUNT {
-                rowids.widen(MAX_RANGE_COUNT);
-            }
-        }
-    }
-
     /// Returns the rows of the tables whose only key is the rowid. The caller sets their view.
-    pub fn into_basis(self, handle: &Handle) -> Option<Box<RowBasis>> {
+    pub fn into_basis(self, session: &mut Session) -> Result<Option<Box<RowBasis>>> {
+        if self.row_count == 0 || self.source_tables.is_empty() {
+            return Ok(None);
+        }
         let mut rowids = TableRowids::new();
-        for (root_page, mut set) in self.rowids {
-            if let Some(table) = handle.find_table_name(root_page) {
-                set.widen(MAX_RANGE_COUNT);
-                rowids.entry(table).or_default().extend(set.iter_ranges());
+        for mut table in self.source_tables {
+            let name = std::mem::take(&mut table.name);
+            let names = if table.is_virtual { list_key_tables(session, name)? } else { vec![name] };
+            let set = table.into_rowids(self.row_count.saturating_mul(RANGE_COUNT_PER_ROW));
+            for name in names {
+                rowids.entry(name).or_default().extend(set.iter_ranges());
             }
         }
-        (!rowids.is_empty()).then(|| Box::new(RowBasis { rowids, ..RowBasis::default() }))
+        Ok(Some(Box::new(RowBasis { rowids, ..RowBasis::default() })))
     }
+}
+
+/// Returns the names under which key lists have the rows of the virtual table `name`.
+///
+/// A full-text table with the option `content` stores no rows. Key lists have the rows of its `docsize`
+/// table, and those of the content table, whose rowids it shares.
+fn list_key_tables(session: &mut Session, name: String) -> Result<Vec<String>> {
+    let definitions = session.list_definitions("type = 'table' AND rootpage = 0")?;
+    let sql = definitions.iter().find(|(table, _)| *table == name).map_or("", |(_, sql)| sql);
+    let Some(content) = find_option(sql, "content") else { return Ok(vec![name]) };
+    let key = find_option(sql, "content_rowid").unwrap_or_else(|| "rowid".to_owned());
+    let content_table = session.handle.find_table_with_rowid(&content, &key);
+    Ok([format!("{name}_docsize")].into_iter().chain(content_table).collect())
 }

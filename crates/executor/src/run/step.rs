@@ -61,7 +61,7 @@ impl RowSink<'_> {
             charge_output_bytes(&mut self.remaining_output_bytes, byte_count)?;
             rows.push(row.iter().map(|value| value.to_value()).collect());
         }
-        self.returned_rows.iter_mut().for_each(|rows| rows.add_row(row, &session.handle));
+        self.returned_rows.iter_mut().for_each(|rows| rows.row_count += 1);
         let Some(digest) = &mut self.digest else { return Ok(()) };
         let labels =
             Vec::from_iter(digest.iterate_sequential_columns().filter_map(|(index, table)| {
@@ -232,8 +232,14 @@ fn run_tracked_statement<'a>(
 ) -> Result<Effects<'a>> {
     let prepared = &step.prepared;
     let spatial_rows = probe_spatial_rows(session, step, arguments)?;
+    if sink.returned_rows.is_some() {
+        session.handle.start_source_row_trace();
+    }
     let result =
         prepared.compiled.run(&session.handle, arguments, |row| sink.add_row(row, session));
+    if let Some(rows) = &mut sink.returned_rows {
+        rows.source_tables = session.handle.take_source_rows();
+    }
     let keeps_failed_changes =
         result.is_err() && session.handle.callbacks.keeps_failed_changes.get();
     let sql_failure = match result {

@@ -115,7 +115,7 @@ fn is_contentless(sql: &str) -> bool {
 }
 
 /// Returns the value of the option `name` in the definition of a full-text table.
-fn find_option(sql: &str, name: &str) -> Option<String> {
+pub fn find_option(sql: &str, name: &str) -> Option<String> {
     let tokens: Vec<_> = tokenize(sql).collect();
     let option = tokens.windows(3).find(|it| it[0].is_keyword(name) && it[1].text == "=")?;
     Some(if [",", ")"].contains(&option[2].text) {

@@ -14,8 +14,6 @@ pub struct PreparedStatement {
     pub column_tags: Vec<ColumnTag>,
     /// The table that each column is read from.
     pub origin_tags: Vec<ColumnTag>,
-    /// The index of each column that is a rowid, with the root page of its table.
-    pub rowid_columns: Vec<(usize, u32)>,
     pub accesses: Rc<Accesses>,
     pub verb: Verb,
     /// Whether it, or a view that it reads, has ORDER BY.

@@ -63,7 +63,7 @@ impl Transaction {
             remaining_output_bytes: self.remaining_output_bytes,
             digest: (step.computes_digests || is_token_query)
                 .then(|| create_result_digest(prepared, statement, step.keeps_samples)),
-            returned_rows: is_token_query.then(|| ReturnedRows::new(prepared)),
+            returned_rows: is_token_query.then(ReturnedRows::default),
             remaining_bound_bytes: self.variables.get_remaining_bytes(),
             records_placeholders: self.mode == RunMode::RecordChecked
                 && !self.is_local
@@ -248,7 +248,7 @@ impl Transaction {
         let Effects { sink, sql_failure, .. } = effects;
         if let Some(arguments) = token_arguments.filter(|_| sql_failure.is_none()) {
             let expectation = expectation.clone().or_else(|| statement.expect.clone());
-            let basis = sink.returned_rows.and_then(|rows| rows.into_basis(&session.handle));
+            let basis = sink.returned_rows.unwrap_or_default().into_basis(session)?;
             self.add_token_query(session, step, arguments, expectation, basis);
         }
         // In `checked` mode a failure is something that the application saw, and is recorded.

@@ -13,6 +13,10 @@ const SCHEMA: &str = "
     CREATE TABLE pair (shelf, name, mark, PRIMARY KEY (shelf, name)) WITHOUT ROWID;
     INSERT INTO pair SELECT 1, name, 0 FROM template;
     CREATE TABLE latest (id INTEGER PRIMARY KEY, name); INSERT INTO latest VALUES (1, '');
+    CREATE TABLE link (url, name); CREATE INDEX link_by_url ON link (url);
+    INSERT INTO link SELECT printf('%02000d', id), name FROM template;
+    CREATE TABLE page (url, name, PRIMARY KEY (url, name)) WITHOUT ROWID;
+    INSERT INTO page SELECT * FROM link;
     CREATE VIEW active AS SELECT * FROM template WHERE is_active;
     CREATE TABLE job (name); CREATE TABLE task (name, rank);
     CREATE VIRTUAL TABLE document USING fts5(name, rank_text);
@@ -72,6 +76,19 @@ fn row_of_a_select_is_identified_by_its_source_or_its_values() {
             "SELECT active.name, rank FROM active LEFT JOIN latest ON latest.id = active.id + 5",
             true,
         ),
+        // These find an index entry, and read none of its columns.
+        (
+            "SELECT name, rank FROM active WHERE EXISTS (SELECT 1 FROM spare WHERE a = 3 - active.id)",
+            true,
+        ),
+        ("SELECT active.name, rank FROM active CROSS JOIN spare ON a = 3 - active.id", true),
+        ("SELECT name, rank FROM active WHERE EXISTS (SELECT 1 FROM pair WHERE shelf = 1)", true),
+        // The keys of these entries differ only in their overflow pages.
+        (
+            "SELECT name, $RANK FROM link INDEXED BY link_by_url WHERE url > '' AND name $ACTIVE",
+            false,
+        ),
+        ("SELECT name, $RANK FROM page WHERE name $ACTIVE", false),
         ("SELECT * FROM (SELECT name, rank FROM active LIMIT 5) WHERE rank", true),
         ("SELECT column1, $RANK FROM (VALUES ('pump'), ('valve')) WHERE column1 $ACTIVE", true),
         (

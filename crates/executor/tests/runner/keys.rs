@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::script::{KeyCoverage, KeyList, KeySet, TableChange, Value};
+use lazypage_core::script::{KeyCoverage, KeyList, KeySet, RowFate, TableChange, Value};
 use lazypage_executor::{RunMode, RunOptions};
 use proptest::prelude::*;
 
@@ -80,6 +80,9 @@ fn rebuild_keeps_only_the_rows_that_it_copies_with_their_rowids() {
         ("SELECT * FROM job", "job: ~1 ~2 ~4"),
         ("SELECT id, upper(name) FROM job WHERE id < 4", "job: ~1 ~2 -4"),
         ("SELECT id, name FROM job ORDER BY name DESC", "job: ~1 ~2 ~4"),
+        ("SELECT job.* FROM log CROSS JOIN job WHERE log.rowid = 1", "job: ~1 ~2 ~4"),
+        ("SELECT job.* FROM job CROSS JOIN log WHERE log.rowid = 1", "job: ~1 ~2 ~4"),
+        ("SELECT NULL, name FROM job WHERE id < 4", "job: ~1 ~2 -4"),
         ("SELECT 4 / id, name FROM job", "job: Rewritten =1 =2 =4"),
         ("SELECT NULL, name FROM job", "job: Rewritten +1 +2 +3 -1 -2 -3"),
     ] {
@@ -93,6 +96,34 @@ fn rebuild_keeps_only_the_rows_that_it_copies_with_their_rowids() {
             INSERT INTO job {copy}; DROP TABLE old_job"
         );
         check_lists(&[(&create_first, expected), (&rename_first, expected)]);
+    }
+}
+
+/// The rows of `template` have the rowids that SQLite assigns to their copies.
+#[test]
+fn assigned_rowid_of_another_table_is_a_new_row() {
+    let fill_job = "INSERT INTO job (name) SELECT name FROM template";
+    let recreate_job = "PRAGMA foreign_keys = OFF; DROP TABLE job; CREATE TABLE job (id INTEGER PRIMARY KEY, name)";
+    for (earlier_sql, sql, expected) in [
+        ("", format!("DELETE FROM job; {fill_job}"), "job: +1 +2 -1 -2 -4 note: -1"),
+        ("", format!("{recreate_job}; {fill_job}"), "job: Rewritten +1 +2 -1 -2"),
+        (recreate_job, fill_job.to_owned(), "job: +1 +2"),
+        (
+            "",
+            "DELETE FROM log; INSERT INTO log SELECT name FROM template".into(),
+            "log: +1 +2 -1 -3 =1 =2",
+        ),
+        ("DELETE FROM job", "INSERT INTO job SELECT * FROM template".into(), "job: +1 +2 =1 =2"),
+    ] {
+        let mut volume = Volume::create(&format!(
+            "{SCHEMA}; CREATE TABLE template (id INTEGER PRIMARY KEY, name);
+            INSERT INTO template VALUES (1, 'a'), (2, 'b'); {earlier_sql}"
+        ));
+        let list = format_list(&volume.run_sql(&sql).unwrap().keys);
+        assert_eq!(list, expected, "{earlier_sql}; {sql}");
+        let (table, _) = expected.split_once(':').unwrap();
+        let fate = volume.history.find_fates(1).get_fate(table, 1);
+        assert_eq!(matches!(fate, RowFate::Replaced(_)), earlier_sql.is_empty(), "{sql}");
     }
 }
 

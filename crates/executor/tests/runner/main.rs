@@ -15,6 +15,7 @@ mod origins;
 mod parents;
 mod permissions;
 mod pool;
+mod query_plans;
 mod rowids;
 mod sandbox;
 mod schema_changes;

@@ -31,6 +31,8 @@ struct TableState {
     updated: RowidSet,
     /// The keys that an unrelated row has had. No later row with one of them is the original.
     reassigned: RowidSet,
+    /// The keys that were chosen for an INTEGER PRIMARY KEY, or that an UPDATE has given to a row.
+    assigned: RowidSet,
     /// By the lowercase name of an original table: the part of `added` that copies its rows.
     copies: BTreeMap<String, RowidSet>,
 }
@@ -82,8 +84,11 @@ impl TableState {
             subtract_set(&self.added.intersect_set(&self.removed), &self.reassigned);
         let [inserted, deleted] =
             [&self.added, &self.removed].map(|set| subtract_set(set, &rewritten));
-        // A copy is in both sets, since a later commit may complete a rebuild.
-        rewritten.extend(self.copies.values().flat_map(RowidSet::iter_ranges));
+        // A copy is in both sets, since a later commit may complete a rebuild. An assigned rowid can
+        // equal that of its source by chance, so it counts only if this commit has completed one.
+        for copies in self.copies.values() {
+            rewritten.extend(subtract_set(copies, &self.assigned).iter_ranges());
+        }
         let convert_set = |keys: RowidSet| {
             let mut set = KeySet::default();
             if !self.has_primary_keys {
@@ -166,14 +171,13 @@ impl Tables {
         self.existing.insert(state.name.to_ascii_lowercase(), state);
     }
 
-    fn apply_row_entry(&mut self, entry: &RowEntry, names: &[String]) {
-        let keys = entry.first_key..=entry.last_key;
-        let copies = match entry.operation {
-            RowOperation::Insert(KeyOrigin::Copied(source_index)) => self
-                .get_table_mut(&names[source_index as usize])
-                .list_original_rows(&RowidSet::from_iter([keys.clone()])),
-            _ => Vec::new(),
-        };
+    fn apply_row_entry(&mut self, entry: &RowEntry, recorder: &KeyRecorder) {
+        let (keys, names) = (entry.first_key..=entry.last_key, &recorder.names);
+        let sources = entry.sources_index.map(|index| &recorder.copy_sources[index as usize]);
+        let copies = Vec::from_iter(sources.into_iter().flatten().flat_map(|source_index| {
+            let source = self.get_table_mut(&names[*source_index as usize]);
+            source.list_original_rows(&RowidSet::from_iter([keys.clone()]))
+        }));
         let table = self.get_table_mut(&names[entry.name_index as usize]);
         table.has_primary_keys = !entry.has_rowids;
         for (name, rowids) in copies {
@@ -187,6 +191,7 @@ impl Tables {
                 let is_unrelated = origin == KeyOrigin::Assigned
                     || (origin == KeyOrigin::Renumbered && table.original_name.is_some());
                 table.reassigned.extend(is_unrelated.then(|| keys.clone()));
+                table.assigned.extend((origin == KeyOrigin::Assigned).then(|| keys.clone()));
                 table.added.insert_range(keys);
             }
         }
@@ -204,19 +209,20 @@ fn add_excess_entry(table: &mut TableKeys, entry: &RowEntry) {
     set.rowids.extend(entry.has_rowids.then_some(entry.first_key..=entry.last_key));
 }
 
-pub(super) fn compute_key_list(recorder: KeyRecorder) -> KeyList {
-    let KeyRecorder { names, row_entries, table_entries, excess_entries, .. } = recorder;
+pub(super) fn compute_key_list(mut recorder: KeyRecorder) -> KeyList {
+    let table_entries = std::mem::take(&mut recorder.table_entries);
+    let KeyRecorder { names, row_entries, excess_entries, .. } = &recorder;
     // An excess entry has no position among the changes of tables.
     let mut is_complete =
         !recorder.has_edited_schema && (excess_entries.is_empty() || table_entries.is_empty());
     let (mut tables, mut position) = (Tables::default(), 0);
     for entry in table_entries {
         let preceding = &row_entries[position..entry.position];
-        preceding.iter().for_each(|entry| tables.apply_row_entry(entry, &names));
+        preceding.iter().for_each(|entry| tables.apply_row_entry(entry, &recorder));
         position = entry.position;
         tables.apply_table_entry(entry);
     }
-    row_entries[position..].iter().for_each(|entry| tables.apply_row_entry(entry, &names));
+    row_entries[position..].iter().for_each(|entry| tables.apply_row_entry(entry, &recorder));
 
     let mut list = KeyList::create_empty();
     for (name, mut state) in tables.existing {
