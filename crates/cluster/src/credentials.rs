@@ -46,10 +46,14 @@ pub fn build_claims(
     access: Access,
     lifetime: Duration,
 ) -> Result<Claims> {
-    let expiry = SystemTime::now().duration_since(UNIX_EPOCH)?.saturating_add(lifetime);
+    let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let expiry = now.saturating_add(lifetime);
     let expiry_unix_s = expiry.as_secs().saturating_add((!lifetime.is_zero()).into());
     let volumes = volumes.iter().map(|name| name.as_ref().to_owned()).collect();
-    Ok(Claims::new(device, volumes, access, expiry_unix_s))
+    let claims = Claims::new(device, volumes, access, expiry_unix_s);
+    // A whole second would count as rounded down.
+    let time_ms = now.as_millis() as u64 + u64::from(now.subsec_millis() == 0);
+    Ok(Claims { issue_time_ms: (!claims.includes_all_volumes()).then_some(time_ms), ..claims })
 }
 
 /// Returns a new admin token, or fails if the key list of `key_directory` would not accept it.

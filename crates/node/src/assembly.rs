@@ -98,7 +98,7 @@ impl Node {
         Ok(Self {
             id,
             name,
-            clock: parts.clock,
+            clock: parts.clock.clone(),
             topology: Topology {
                 directory,
                 placement,
@@ -116,7 +116,7 @@ impl Node {
             prelude_cache: PreludeCache::new(tuning.memory_cache_bytes / PRELUDE_CACHE_DIVISOR),
             watched_volumes: Default::default(),
             math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
-            sequencers: Sequencers::new(inline_pool.clone()),
+            sequencers: Sequencers::new(inline_pool.clone(), parts.clock),
             inline_pool,
             layer_store,
             restore_source,

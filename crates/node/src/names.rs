@@ -12,7 +12,7 @@ use lazypage_core::{
     Result, VolumeId, bail,
     wire::{DeletedVolume, Operation, Request, VolumeAdminOperation, VolumeRef},
 };
-use lazypage_shard::{Delegation, Shard};
+use lazypage_shard::{Delegation, NameClaim, Shard};
 use lazypage_transport::find_shard_id;
 pub use repair::{repair_all_shards, run_name_repair};
 
@@ -107,15 +107,26 @@ pub async fn list_deleted_volumes(
 }
 
 /// Lets a volume of `shard`, which this node leads, take `name`. Fails with `VolumeExists` if a volume
-/// of another shard has it. Returns the fence for the command, unless `shard` is the home shard.
-pub async fn claim_name(node: &Node, shard: &Shard, name: &str) -> Result<Option<u64>> {
+/// of another shard has it. The claim has the fence for the command, unless `shard` is the home shard.
+pub async fn claim_name(node: &Node, shard: &Shard, name: &str) -> Result<NameClaim> {
     let home_id = find_home_shard(node, name);
     if shard.get_id() == home_id {
-        return delegate_name(node, shard, name, None).await.map(|()| None);
+        return delegate_name(node, shard, name, None)
+            .await
+            .map(|()| shard.describe_name_use(name));
     }
     let fence = shard.get_name_fence();
     let request = NameRequest::Delegate { name: name.to_owned(), holder: shard.get_id() };
-    call_shard(node, home_id, request).await.map(|_| Some(fence))
+    call_shard(node, home_id, request)
+        .await
+        .map(|reply| NameClaim { fence: Some(fence), ..reply.name_use })
+}
+
+/// Has the home shard of `name` record that the volume `id` of `shard` is about to give it up.
+pub async fn retire_name(node: &Node, shard: &Shard, name: &str, id: VolumeId) -> Result<()> {
+    let Some(retired_name) = shard.prepare_name_retirement(id) else { return Ok(()) };
+    let request = NameRequest::Retire { name: name.to_owned(), retired_name };
+    call_shard(node, find_home_shard(node, name), request).await.map(drop)
 }
 
 /// On the leader of the home shard, takes `name` from its holder and gives it to `holder`.

@@ -197,8 +197,10 @@ pub async fn force_node(
         if group_id == METADATA_GROUP_ID {
             force_metadata_group(&host, &directory).await?;
         } else {
-            host.force_group(group_id, Some(encode_forced_recovery_command(rand::random())))
-                .await?;
+            let (time_ms, version) =
+                (Clock::default().read_time_ms(), directory.get_topology().cluster_version);
+            let command = encode_forced_recovery_command(rand::random(), time_ms, version);
+            host.force_group(group_id, Some(command)).await?;
         }
     }
     host.shutdown().await;

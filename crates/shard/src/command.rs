@@ -21,11 +21,11 @@ use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delegation, RebuildReport,
+    Delegation, RebuildReport, RetiredName,
     background::HotPages,
     format::{convert_decode_error, split_version},
     shared_input::{deserialize_deltas, share_input},
-    state::{ValuePart, Volume, version1},
+    state::{LINEAGE_CLUSTER_VERSION, Lineage, RetiredNames, ValuePart, Volume, version1},
 };
 
 const COMMAND_VERSION: u8 = 4;
@@ -90,9 +90,16 @@ impl Command {
 /// Force only a replica that has a Raft snapshot. A sweep deletes old checkpoints before layers, so
 /// a replica that can load its checkpoint has all its layers. One without a snapshot may be of any
 /// age, and its first sweep would delete everything that it does not know.
-pub fn encode_forced_recovery_command(nonce: [u8; 16]) -> Bytes {
-    Command { time: Timestamp::default(), operation: Operation::ReissueVolumeIds { nonce } }
-        .encode()
+///
+/// `time_ms` is the Unix time, and `cluster_version` is that of the forced node's topology.
+pub fn encode_forced_recovery_command(
+    nonce: [u8; 16],
+    time_ms: u64,
+    cluster_version: u32,
+) -> Bytes {
+    let recovery_time_ms = (cluster_version >= LINEAGE_CLUSTER_VERSION).then_some(time_ms);
+    let operation = Operation::ReissueVolumeIds { nonce, recovery_time_ms };
+    Command { time: Timestamp::default(), operation }.encode()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +110,7 @@ pub(crate) enum Operation {
     Initialize {
         generation: u32,
         shard_count: u32,
+        id_nonce: Option<[u8; 16]>,
     },
     /// With `import_timeout_ms`, the volume is hidden until its first commit.
     CreateVolume {
@@ -112,6 +120,7 @@ pub(crate) enum Operation {
         import_timeout_ms: Option<u64>,
         first_slot: u16,
         is_restore: bool,
+        lineage: Lineage,
     },
     /// Destroys a volume, deleted or not.
     PurgeVolume(VolumeId),
@@ -135,6 +144,8 @@ pub(crate) enum Operation {
     /// Gives every volume a new id derived from `nonce`, because its LSNs may be used again.
     ReissueVolumeIds {
         nonce: [u8; 16],
+        /// If it is present, each volume records its previous history.
+        recovery_time_ms: Option<u64>,
     },
     /// As `Volume`, but a duplicate with the same id only repeats the first result.
     Deduplicated(TransactionId, VolumeId, VolumeOperation),
@@ -160,6 +171,10 @@ pub(crate) enum Operation {
     },
     /// Creates or deletes a consumer, or acknowledges commits.
     Feed(lazypage_core::wire::FeedOperation),
+    /// Records that a volume gives up the name with this digest, whose home shard this is.
+    RetireName(Digest, RetiredName),
+    /// Takes over the retired names of earlier generations.
+    AdoptRetiredNames(RetiredNames),
 }
 
 /// Creates a volume from a flushed snapshot of another.
@@ -171,6 +186,7 @@ pub(crate) struct Fork {
     pub device: String,
     /// Present if another shard has delegated the name.
     pub name_fence: Option<u64>,
+    pub lineage: Lineage,
 }
 
 impl Operation {
@@ -264,6 +280,8 @@ pub(crate) enum VolumeOperation {
         retention_ms: Option<u64>,
         cluster_periods: PeriodicRetention,
     },
+    /// Records that another volume has had the name since this one was deleted.
+    RecordNamesake,
 }
 
 /// The one kind of entry that changes a volume's content or records an outcome.
@@ -281,6 +299,8 @@ pub(crate) struct Write {
     pub catalog_changes: Option<Vec<CatalogChange>>,
     /// See [`crate::WriteProposal::is_undated`].
     pub is_undated: bool,
+    /// A commit's time is raised to that of the previous commit.
+    pub keeps_time_order: bool,
 }
 
 /// A write, as the tail keeps it.

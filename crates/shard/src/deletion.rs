@@ -9,7 +9,7 @@ use lazypage_core::{Result, TransactionId, VolumeId, wire::DeletedVolume};
 use tokio::time::timeout;
 
 use crate::{
-    Shard,
+    NameClaim, Shard,
     command::{Operation, VolumeOperation},
     shard::convert_to_millis,
     state::{Deletion, ShardHeader, Volume},
@@ -57,20 +57,26 @@ impl Shard {
         volume_id: VolumeId,
         transaction_id: TransactionId,
     ) -> Result<()> {
-        self.undelete_claimed_volume(volume_id, transaction_id, async { Ok(None) }).await
+        self.undelete_claimed_volume(volume_id, transaction_id, async { Ok(NameClaim::default()) })
+            .await
     }
 
-    /// Like [`Self::undelete_volume`]. `claim_name` returns the name fence if the name is delegated.
+    /// Like [`Self::undelete_volume`]. `claim_name` obtains the name from its home shard.
     pub async fn undelete_claimed_volume(
         &self,
         volume_id: VolumeId,
         transaction_id: TransactionId,
-        claim_name: impl Future<Output = Result<Option<u64>>>,
+        claim_name: impl Future<Output = Result<NameClaim>>,
     ) -> Result<()> {
         if let Some(result) = self.lock_state().find_admin_result(transaction_id) {
             return result;
         }
-        let name_fence = claim_name.await?;
+        let NameClaim { fence: name_fence, retired_id, .. } = claim_name.await?;
+        if let Some(retired_id) = retired_id
+            && !self.lock_state().get_stored_volume(volume_id)?.has_had_id(retired_id)
+        {
+            self.propose_to_volume(volume_id, VolumeOperation::RecordNamesake).await?;
+        }
         self.propose_to_volume(volume_id, VolumeOperation::BeginUndelete(transaction_id)).await?;
         self.request_checkpoint().await?;
         self.confirm_storage_owner().await?;

@@ -7,7 +7,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    Shard,
+    NameClaim, Shard,
     command::{Fork, Operation, VolumeOperation},
 };
 
@@ -27,17 +27,19 @@ pub struct ForkRequest<'a> {
     pub name: &'a str,
     /// The device name of the token.
     pub device: &'a str,
+    /// Whether the token lists `name`, so that a reuse of the name would refuse it.
+    pub has_named_token: bool,
     /// Holds the parent's head during the flush. It must differ between attempts.
     pub lease_id: LeaseId,
 }
 
 impl Shard {
-    /// Creates a volume that shares the stored pages of a snapshot. `claim_name` returns the name
-    /// fence if the name is delegated. A snapshot that is not yet flushed needs object storage.
+    /// Creates a volume that shares the stored pages of a snapshot. A snapshot
+    /// that is not yet flushed needs object storage.
     pub async fn fork_volume(
         &self,
         request: ForkRequest<'_>,
-        claim_name: impl Future<Output = Result<Option<u64>>>,
+        claim_name: impl Future<Output = Result<NameClaim>>,
     ) -> Result<()> {
         let ForkRequest { parent_id, lease_id, .. } = request;
         check_name(request.name)?;
@@ -64,16 +66,21 @@ impl Shard {
 
     async fn propose_fork(
         &self,
-        ForkRequest { id, name, device, .. }: ForkRequest<'_>,
+        ForkRequest { id, name, device, has_named_token, .. }: ForkRequest<'_>,
         parent: SnapshotInfo,
-        claim_name: impl Future<Output = Result<Option<u64>>>,
+        claim_name: impl Future<Output = Result<NameClaim>>,
     ) -> Result<()> {
         let flushed_lsn = self.lock_state().get_volume(parent.volume_id)?.manifest.get_last_lsn();
         if flushed_lsn < parent.id.lsn {
             self.flush_intact_tails().await?;
         }
-        let (name, device, name_fence) = (name.to_owned(), device.to_owned(), claim_name.await?);
-        let fork = Box::new(Fork { id, name, parent, device, name_fence });
+        let NameClaim { fence: name_fence, is_reused, .. } = claim_name.await?;
+        let lineage =
+            self.lock_state().get_volume(parent.volume_id)?.build_fork_lineage(parent.id.lsn);
+        let lineage =
+            self.complete_lineage(lineage, (name, is_reused), has_named_token.then_some(device));
+        let (name, device) = (name.to_owned(), device.to_owned());
+        let fork = Box::new(Fork { id, name, parent, device, name_fence, lineage });
         self.propose_operation(Operation::ForkVolume(fork)).await.map(drop)
     }
 

@@ -12,7 +12,7 @@ use crate::{
     machine::CheckpointSummary,
     naming::{NameReservation, compose_era_start},
     ownership::Claimable,
-    state::Generation,
+    state::{Generation, LINEAGE_CLUSTER_VERSION},
 };
 
 impl Shard {
@@ -35,7 +35,14 @@ impl Shard {
             None => 0,
         };
         let shard_count = self.config.shard_count;
-        self.propose_in_term(term, Operation::Initialize { generation, shard_count }).await?;
+        let id_nonce = match &self.config.ownership {
+            Some(ownership) if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) => {
+                Some(ownership.get_cluster_id().await)
+            }
+            _ => None,
+        };
+        let operation = Operation::Initialize { generation, shard_count, id_nonce };
+        self.propose_in_term(term, operation).await?;
         let generation = self.lock_state().header.generation;
         generation.ok_or_else(|| error!(Internal, "shard {} has no generation", self.id))
     }

@@ -34,6 +34,7 @@ mod format;
 mod generation;
 mod history;
 mod keys;
+mod lineage;
 mod machine;
 mod naming;
 mod ownership;
@@ -71,7 +72,8 @@ pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
 pub use state::{
     Delegation, MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS,
-    MAX_VOLUME_VALUE_BYTES,
+    MAX_VOLUME_VALUE_BYTES, RetiredName,
 };
 pub use types::*;
 pub use view::SnapshotView;
+pub use volumes::CreateRequest;

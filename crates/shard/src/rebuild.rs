@@ -14,12 +14,18 @@ use lazypage_layers::{LayerError, ObjectId};
 use sources::{LostVolume, Sources, assign_adopted_id};
 
 use crate::{
-    RebuildFailure, RebuildReport, RebuiltVolume, Shard, background::convert_tail,
-    backup::collect_objects, command::Operation, naming::NameReservation, state::Volume,
+    RebuildFailure, RebuildReport, RebuiltVolume, Shard,
+    background::convert_tail,
+    backup::collect_objects,
+    command::Operation,
+    naming::NameReservation,
+    state::{Generation, LINEAGE_CLUSTER_VERSION, Volume},
 };
 
 /// Volumes that are verified and adopted at a time.
 const VOLUMES_IN_FLIGHT: usize = 16;
+/// The retired names that one command adopts.
+const NAMES_PER_COMMAND: usize = 1024;
 /// A dry run starts again this often if it finds damage, since a running owner replaces objects.
 const DRY_RUN_ATTEMPT_COUNT: usize = 3;
 
@@ -28,7 +34,7 @@ struct Rebuild {
     options: RebuildOptions,
     object_lengths: HashMap<ObjectId, u64>,
     /// This cluster's generation and names. A dry run has none.
-    target: Option<(u32, NameReservation)>,
+    target: Option<(Generation, NameReservation)>,
 }
 
 /// Passes on an error that a retry may cure, and returns any other as the value.
@@ -73,7 +79,7 @@ impl Shard {
             return Ok(());
         }
         for LostVolume { mut volume, .. } in self.find_sources(true).await?.volumes {
-            assign_adopted_id(&mut volume, generation.current);
+            assign_adopted_id(&mut volume, generation, None);
             if !volume.head.is_importing
                 && !self.lock_state().has_had_volume(volume.head.snapshot.volume_id)
             {
@@ -119,7 +125,7 @@ impl Shard {
         if !options.is_dry_run {
             self.refresh_storage_owner().await?;
             let names = self.reserve_names().await?;
-            target = Some((self.ensure_generation(names.term).await?.current, names));
+            target = Some((self.ensure_generation(names.term).await?, names));
         }
         let Sources {
             volumes,
@@ -128,6 +134,7 @@ impl Shard {
             damage,
             purge_watermark,
             deleted_names,
+            retired_names,
             ..
         } = self.find_sources(options.allow_damaged).await?;
         let failures = Vec::from_iter(damage.map(|error| {
@@ -172,6 +179,13 @@ impl Shard {
             let operation =
                 Operation::AdoptDeletedNames(deleted_names.iter_ids().copied().collect());
             self.propose_in_term(names.term, operation).await?;
+            if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
+                for names_batch in Vec::from_iter(retired_names).chunks(NAMES_PER_COMMAND) {
+                    let operation =
+                        Operation::AdoptRetiredNames(names_batch.iter().cloned().collect());
+                    self.propose_in_term(names.term, operation).await?;
+                }
+            }
             if report.failures.iter().all(|failure| failure.is_adopted) {
                 let report = report.clone().into();
                 let operation = Operation::AdoptGenerations { oldest_generation, report };
@@ -207,7 +221,12 @@ impl Shard {
         report.dropped_upload_count = volume.uploads.len() as u64;
         volume.drop_uploads();
         if let Some((generation, _)) = &rebuild.target {
-            assign_adopted_id(volume, *generation);
+            let has_lineage = self.has_cluster_version(LINEAGE_CLUSTER_VERSION);
+            assign_adopted_id(
+                volume,
+                *generation,
+                has_lineage.then(|| (self.config.wall_clock.0)()),
+            );
         }
         report.dropped_lease_count = (lease_count - volume.retention.get_leases().len()) as u64;
         let (name, head) = (volume.name.to_string(), volume.head.snapshot);
@@ -261,7 +280,7 @@ impl Shard {
             lost;
         let Some((generation, names)) = &rebuild.target else { return Ok(()) };
         for mut namesake in newer_namesakes.into_iter().map(Arc::unwrap_or_clone) {
-            assign_adopted_id(&mut namesake, *generation);
+            assign_adopted_id(&mut namesake, *generation, None);
             if !self.lock_state().has_had_volume(namesake.head.snapshot.volume_id) {
                 bail!(
                     VolumeExists,

@@ -13,6 +13,22 @@ use crate::{
 /// The limit on a volume's own retention. A volume that is written in every minute of it adds
 /// about 1 MB to each checkpoint.
 const MAX_RETENTION_DAYS: u64 = 366;
+/// The cluster version from which a commit is not dated before its predecessor.
+pub(crate) const TIME_ORDER_CLUSTER_VERSION: u32 = 5;
+/// A commit that is dated further after its successor had a wrong clock. Without this limit, one commit
+/// from the next year would give its date to all commits until then.
+const MAX_CLOCK_REGRESSION_MS: u64 = 60 * 60 * 1000;
+/// How many commits a lookup searches for one that is dated after its successors. Release 0.4.0 dated a
+/// write at its arrival, and up to this many writes waited for one volume.
+const UNORDERED_COMMIT_COUNT: u32 = 4096;
+
+/// Returns the time of a commit whose leader's clock reads `time_ms`, after one of `previous_time_ms`.
+pub(crate) fn order_commit_time(time_ms: u64, previous_time_ms: u64) -> u64 {
+    match previous_time_ms.saturating_sub(time_ms) {
+        1..=MAX_CLOCK_REGRESSION_MS => previous_time_ms,
+        _ => time_ms,
+    }
+}
 
 impl Shard {
     pub(crate) fn get_periodic_retention(&self) -> PeriodicRetention {
@@ -43,8 +59,7 @@ impl Shard {
 
     /// Returns the commit of the newest retained snapshot at or before the Unix time `time_ms`.
     ///
-    /// A commit has the time of its leader's clock. If that has moved backwards, a later snapshot
-    /// may qualify too, but the result is never after `time_ms`.
+    /// A commit has the time of its leader's clock, or that of its predecessor.
     pub async fn find_snapshot_by_time(
         &self,
         volume_id: VolumeId,
@@ -58,6 +73,9 @@ impl Shard {
                 Some(commit) if commit.time_ms > time_ms => high = middle - 1,
                 _ => low = middle,
             }
+        }
+        while let Some(lsn) = self.find_unordered_commit(volume_id, low, time_ms).await? {
+            low = lsn - 1;
         }
         let name = self.get_volume_info(volume_id)?.name;
         if low == 0 {
@@ -75,6 +93,18 @@ impl Shard {
             low = lsn - 1;
         }
         bail!(SnapshotExpired, "volume {name:?} retains no snapshot from that time or before it")
+    }
+
+    /// Returns the first of the last commits up to `until` that is after `time_ms`, which `until` is not.
+    async fn find_unordered_commit(
+        &self,
+        volume_id: VolumeId,
+        until: Lsn,
+        time_ms: u64,
+    ) -> Result<Option<Lsn>> {
+        let commits = self.list_commits(volume_id, Some(until), UNORDERED_COMMIT_COUNT).await?;
+        let is_later = |commit: &&CommitInfo| order_commit_time(time_ms, commit.time_ms) > time_ms;
+        Ok(commits.iter().rfind(is_later).map(|commit| commit.lsn))
     }
 
     /// Returns the commit `lsn`, unless its outcome record has expired.

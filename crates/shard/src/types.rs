@@ -22,6 +22,17 @@ pub struct VolumeHead {
     pub is_importing: bool,
 }
 
+/// The permission to give a name to a volume of one shard, and the earlier uses of that name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameClaim {
+    /// The name fence for the command, if the name is delegated.
+    pub fence: Option<u64>,
+    /// A volume has had the name before.
+    pub is_reused: bool,
+    /// The last such volume, unless the cluster version was too low to record it.
+    pub retired_id: Option<VolumeId>,
+}
+
 /// One write. It is applied only if `base` and `base_outcome_count` are the volume's head.
 #[derive(Debug)]
 pub struct WriteProposal {

@@ -11,8 +11,27 @@ use crate::{
     Shard, VolumeHead,
     command::{Operation, VolumeOperation},
     shard::convert_to_millis,
-    state::select_first_slot,
+    state::{Lineage, select_first_slot},
 };
+
+/// The arguments of [`Shard::propose_creation`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CreateRequest<'a> {
+    /// A name whose home shard this is.
+    pub name: &'a str,
+    /// Repeating the request with the same id has no effect.
+    pub volume_id: VolumeId,
+    /// The size of each page.
+    pub page_size: PageSize,
+    /// The volume is hidden until its first commit.
+    pub is_importing: bool,
+    /// The imported file is an export of `name`, perhaps in another cluster.
+    pub is_restore: bool,
+    /// The restored volume accepts the access tokens of the last volume with its name.
+    pub keeps_tokens: bool,
+    /// The creating device, if its token lists `name`. A reuse of the name does not refuse its tokens.
+    pub exempt_device: Option<&'a str>,
+}
 
 impl Shard {
     /// Resolves a name in the applied state: `VolumeNotFound` or `VolumeRecreated` may be stale.
@@ -50,27 +69,15 @@ impl Shard {
         page_size: PageSize,
         is_importing: bool,
     ) -> Result<()> {
-        self.propose_creation(name, volume_id, page_size, is_importing, false).await
+        let request =
+            CreateRequest { name, volume_id, page_size, is_importing, ..Default::default() };
+        self.propose_creation(request).await
     }
 
-    /// Creates an importing volume whose file is an export of `name` in another cluster.
-    pub async fn create_volume_for_restore(
-        &self,
-        name: &str,
-        volume_id: VolumeId,
-        page_size: PageSize,
-    ) -> Result<()> {
-        self.propose_creation(name, volume_id, page_size, true, true).await
-    }
-
-    async fn propose_creation(
-        &self,
-        name: &str,
-        volume_id: VolumeId,
-        page_size: PageSize,
-        is_importing: bool,
-        is_restore: bool,
-    ) -> Result<()> {
+    /// Like [`Self::create_volume`], with all arguments.
+    pub async fn propose_creation(&self, request: CreateRequest<'_>) -> Result<()> {
+        let CreateRequest { name, volume_id, page_size, is_importing, .. } = request;
+        let is_restore = is_importing && request.is_restore;
         check_name(name)?;
         // A cluster that does not own its object storage gets no volume, and so takes no commit.
         let term = self.get_serving_term()?;
@@ -78,6 +85,11 @@ impl Shard {
             self.ensure_generation(term).await?;
         }
         let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
+        let mut lineage =
+            self.complete_lineage(Lineage::default(), (name, false), request.exempt_device);
+        if is_restore && request.keeps_tokens {
+            lineage.inherit_tokens(self.lock_state().header.find_retired_name(name));
+        }
         let operation = Operation::CreateVolume {
             id: volume_id,
             first_slot: if is_importing { select_first_slot(volume_id) } else { 0 },
@@ -85,6 +97,7 @@ impl Shard {
             page_size,
             import_timeout_ms,
             is_restore,
+            lineage,
         };
         self.propose_operation(operation).await.map(drop)
     }

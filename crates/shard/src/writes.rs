@@ -13,6 +13,7 @@ use crate::{
     command::{Operation, RetentionPeriods, TailCommit, TailEntry, VolumeOperation, Write},
     records::bound_outcome,
     shard::convert_to_millis,
+    snapshot_times::TIME_ORDER_CLUSTER_VERSION,
 };
 
 /// Refuses pages that are out of order, repeated or past the end of the new snapshot.
@@ -119,6 +120,8 @@ impl Shard {
             periods,
             catalog_changes: commit.is_some().then_some(catalog_changes),
             is_undated,
+            keeps_time_order: commit.is_some()
+                && self.has_cluster_version(TIME_ORDER_CLUSTER_VERSION),
             entry: TailEntry { record, commit },
             user_version,
             rowid_changes: Default::default(),

@@ -16,7 +16,7 @@ use lazypage_core::limits::{check_limit, check_name};
 use lazypage_core::{Access, Result, TablePermissions, bail, error};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::IgnoredAny};
 
 use key_list::encode_public_key;
 pub use key_list::{
@@ -55,6 +55,33 @@ pub struct Claims {
     #[serde(rename = "aud", default, skip_serializing_if = "Vec::is_empty")]
     #[serde(deserialize_with = "deserialize_audiences")]
     pub audiences: Vec<String>,
+    /// The Unix time of issue. A volume refuses a token that may be for an earlier volume of its name.
+    #[serde(rename = "iat", default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "serialize_issue_time", deserialize_with = "deserialize_issue_time")]
+    pub issue_time_ms: Option<u64>,
+}
+
+fn serialize_issue_time<S: Serializer>(
+    time_ms: &Option<u64>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    time_ms.map(|time_ms| time_ms as f64 / 1000.0).serialize(output)
+}
+
+/// Reads a NumericDate. Any other value counts as absent, as does a time in milliseconds.
+fn deserialize_issue_time<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum IssueTime {
+        Seconds(f64),
+        Other(IgnoredAny),
+    }
+    Ok(match IssueTime::deserialize(input)? {
+        IssueTime::Seconds(seconds) if seconds <= MAX_EXPIRY_UNIX_S as f64 => {
+            Some((seconds * 1000.0).round() as u64)
+        }
+        _ => None,
+    })
 }
 
 /// Reads a NumericDate of RFC 7519, which may have a fraction, and rounds it down.
@@ -79,10 +106,18 @@ fn deserialize_audiences<'de, D: Deserializer<'de>>(
 }
 
 impl Claims {
-    /// Returns claims that name no tables and no audience.
+    /// Returns claims that name no tables, no audience and no time of issue.
     pub fn new(device: &str, volumes: Vec<String>, access: Access, expiry_unix_s: u64) -> Self {
         let device = device.to_owned();
-        Self { device, volumes, access, expiry_unix_s, tables: None, audiences: Vec::new() }
+        Self {
+            device,
+            volumes,
+            access,
+            expiry_unix_s,
+            tables: None,
+            audiences: Vec::new(),
+            issue_time_ms: None,
+        }
     }
 
     /// Refuses claims that would permit more than their issuer can have meant.
@@ -102,6 +137,17 @@ impl Claims {
     /// Returns whether the token names `volume`, or all volumes.
     pub fn includes_volume(&self, volume: &str) -> bool {
         self.volumes.iter().any(|name| name == volume || name == ALL_VOLUMES)
+    }
+
+    /// Returns whether the token is for all volumes.
+    pub fn includes_all_volumes(&self) -> bool {
+        self.includes_volume(ALL_VOLUMES)
+    }
+
+    /// Returns the latest Unix time at which the token can have been issued. Most issuers round `iat` down
+    /// to whole seconds.
+    pub fn get_latest_issue_time_ms(&self) -> Option<u64> {
+        self.issue_time_ms.map(|time_ms| time_ms + if time_ms % 1000 == 0 { 999 } else { 0 })
     }
 
     /// Fails with `PermissionDenied` unless the token permits `required` on `volume`.

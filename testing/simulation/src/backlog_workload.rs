@@ -146,6 +146,7 @@ async fn create_volume(world: &Arc<World>) {
         page_size: PageSize::new(4096).expect("a valid page size"),
         is_importing: false,
         is_restore: false,
+        keeps_tokens: false,
     });
     retry_operation(async || reader.send_call(creation.clone()).await).await.expect("a new volume");
     let world = world.clone();

@@ -103,7 +103,8 @@ async fn force_survivor(world: &World) -> bool {
         .expect("the log opens");
     force_metadata_group(&host, &survivor.directory).await.expect("the node has a replica");
     for shard_id in host.list_stored_groups().into_iter().filter(|id| *id != METADATA_GROUP_ID) {
-        let command = encode_forced_recovery_command(random());
+        let cluster_version = survivor.directory.get_topology().cluster_version;
+        let command = encode_forced_recovery_command(random(), 0, cluster_version);
         host.force_group(shard_id, Some(command)).await.expect("the node has a replica");
     }
     host.shutdown().await;

@@ -163,6 +163,7 @@ impl SqlWorkload {
             page_size,
             is_importing: false,
             is_restore: false,
+            keeps_tokens: false,
         });
         retry_operation(async || reader.send_call(creation.clone()).await)
             .await

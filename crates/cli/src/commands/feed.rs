@@ -27,6 +27,9 @@ pub enum FeedCommand {
         /// Start after this snapshot
         #[arg(long, value_name = "LSN")]
         since: Lsn,
+        /// The `volume_id` that came with --since. Needed once the volume is recovered or created again
+        #[arg(long, value_name = "UUID")]
+        id: Option<VolumeId>,
         /// Keep printing new commits
         #[arg(long)]
         follow: bool,
@@ -55,7 +58,7 @@ pub enum FeedCommand {
         /// The last commit to release
         #[arg(long)]
         lsn: Lsn,
-        /// The `volume_id` of the commit, if the volume is deleted or its name was used again
+        /// The `volume_id` of the commit, if the volume is deleted, was recovered, or has a name that was used before
         #[arg(long, value_name = "UUID")]
         id: Option<VolumeId>,
     },
@@ -67,8 +70,8 @@ pub enum FeedCommand {
 
 pub fn run_feed_command(admin: &Admin, command: FeedCommand) -> Result<Report> {
     Ok(match command {
-        FeedCommand::Read { volume, since, follow } => {
-            let mut feed = admin.open_feed(&volume, since)?;
+        FeedCommand::Read { volume, since, id, follow } => {
+            let mut feed = admin.resume_feed(&volume, id, since)?;
             while print_commits(&feed.read_commits(follow)?)? && (follow || !feed.has_caught_up()) {
             }
             Report::already_printed()
@@ -92,7 +95,7 @@ pub fn run_feed_command(admin: &Admin, command: FeedCommand) -> Result<Report> {
             Report::new(json!({ "name": consumer }), format!("created consumer {consumer}"))
         }
         FeedCommand::Acknowledge { consumer, volume, lsn, id } => {
-            let get_id = || admin.get_volume_info(&volume).map(|info| info.head.volume_id);
+            let get_id = || admin.resolve_position(&volume, None, lsn).map(|head| head.volume_id);
             admin
                 .open_consumer(&consumer)
                 .acknowledge_positions([(id.map_or_else(get_id, Ok)?, lsn)])?;

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lazypage_client::admin::Admin;
-use lazypage_core::{Lsn, PageIndex, TransactionId};
+use lazypage_core::{Lsn, PageIndex, TransactionId, VolumeId};
 use serde_json::json;
 
 use crate::output::{Report, UsageError};
@@ -49,6 +49,9 @@ pub struct ChangesArguments {
     /// The older snapshot, which may have expired
     #[arg(long, value_name = "LSN")]
     since: Lsn,
+    /// The `volume_id` that came with --since. Needed once the volume is recovered or created again
+    #[arg(long, value_name = "UUID")]
+    id: Option<VolumeId>,
     /// The newer snapshot [default: the head]
     #[arg(long, value_name = "LSN")]
     until: Option<Lsn>,
@@ -75,11 +78,17 @@ pub fn run_page_command(admin: &Admin, command: PageCommand) -> Result<Report> {
 }
 
 pub fn run_changes_command(admin: &Admin, arguments: ChangesArguments) -> Result<Report> {
-    let summary = admin.get_changes(&arguments.volume, arguments.since, arguments.until)?;
+    let ChangesArguments { volume, since, id, until } = arguments;
+    let (id, summary) = admin.resume_changes(&volume, id, since, until)?;
     let indexes: Vec<PageIndex> = summary.pages.iter().collect();
     let text: String = indexes.iter().map(|index| format!("{index}\n")).collect();
     let encoded_bytes = summary.pages.encode().len();
-    let json = json!({ "lsn": summary.until, "pages": indexes, "encoded_bytes": encoded_bytes });
+    let json = json!({
+        "volume_id": id.to_string(),
+        "lsn": summary.until,
+        "pages": indexes,
+        "encoded_bytes": encoded_bytes,
+    });
     Ok(Report::new(json, text))
 }
 

@@ -79,16 +79,16 @@ pub enum VolumeCommand {
     Restore {
         volume: String,
         /// The snapshot whose content to restore
-        #[arg(long, value_name = "LSN", required_unless_present = "at", requires = "base")]
+        #[arg(long, value_name = "LSN", required_unless_present = "at")]
         to: Option<Lsn>,
         /// The newest retained snapshot at or before this time: RFC 3339, or a duration before now
         #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "to")]
         at: Option<SystemTime>,
-        /// The current head; the restore is refused if the head has moved. Optional with --at
+        /// The current head; the restore is refused if the head has moved
         #[arg(long, value_name = "LSN")]
-        base: Option<Lsn>,
+        base: Lsn,
         /// Identifies the commit, so that a retry is applied once
-        #[arg(long, value_name = "UUID", requires = "base")]
+        #[arg(long, value_name = "UUID")]
         transaction_id: Option<TransactionId>,
     },
     /// Keep the last snapshot of each minute for a duration, and no older hourly one
@@ -219,8 +219,6 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
         VolumeCommand::Restore { volume, to, at, base, transaction_id } => {
             SnapshotChoice { snapshot: to, at }.run_command(admin, &volume, |to| {
                 let to = to.expect("--to or --at is required");
-                let get_head = || admin.get_volume_info(&volume).map(|info| info.head.id.lsn);
-                let base = base.map_or_else(get_head, Ok)?;
                 let lsn = admin.restore_volume(&volume, to, base, transaction_id)?;
                 let json = json!({ "lsn": lsn, "restored_lsn": to });
                 Ok(Report::new(json, format!("LSN {lsn} has the content of LSN {to}")))

@@ -26,7 +26,8 @@ fn a_time_selects_the_snapshot_for_export_and_restore() {
     output.expect_error(7, "PermissionDenied");
 
     cli.run(&format!("volume restore jobs --at {time} --base 1")).expect_error(3, "StaleSnapshot");
-    let restored = cli.run_ok(&format!("volume restore jobs --at {time}"));
+    cli.run(&format!("volume restore jobs --at {time}")).expect_error(2, "Usage");
+    let restored = cli.run_ok(&format!("volume restore jobs --at {time} --base 2"));
     assert_eq!((&restored["lsn"], &restored["time"]), (&json!(3), &json!(time)));
     cli.assert_content_equals("jobs", &expected);
     assert_eq!(cli.run_ok("volume set-retention jobs")["retention"], Value::Null);

@@ -23,6 +23,7 @@ mod outbox_conversion;
 mod raw_pages;
 mod rebuild;
 mod restored_servers;
+mod reused_names;
 mod revocations;
 mod s3;
 mod security;

@@ -125,7 +125,10 @@ fn forced_survivor_serves_its_commits_under_a_new_volume_id() {
     ));
     cluster.start_all().unwrap();
     wait_for_placement(&cluster, &[1, 2, 3]);
-    assert_ne!(admin.get_volume_info("jobs").unwrap().head.volume_id, previous_id);
+    let info = admin.get_volume_info("jobs").unwrap();
+    assert_ne!(info.head.volume_id, previous_id);
+    let is_continued = |lsn| info.check_position(Some(previous_id), lsn).is_ok();
+    assert!(is_continued(info.head.id.lsn) && !is_continued(info.head.id.lsn + 1));
     assert_eq!(admin.read_page("jobs", 0, None).unwrap(), build_page(1));
 }
 

@@ -153,8 +153,21 @@ impl Consumer {
 
 impl Admin {
     /// Opens the commits of the volume `name` after the LSN `since`. They need `write` access.
+    ///
+    /// Fails with `VolumeRecreated` if a recovery or a reuse of the name has made `since` ambiguous.
     pub fn open_feed(&self, name: &str, since: Lsn) -> Result<VolumeFeed> {
-        let head = self.get_volume_info(name)?.head;
+        self.resume_feed(name, None, since)
+    }
+
+    /// Like [`Self::open_feed`], with the [`FeedCommit::volume_id`] that came with `since`. Fails with
+    /// `VolumeRecreated` only if the volume lacks that commit.
+    pub fn resume_feed(
+        &self,
+        name: &str,
+        volume_id: Option<VolumeId>,
+        since: Lsn,
+    ) -> Result<VolumeFeed> {
+        let head = self.resolve_position(name, volume_id, since)?;
         Ok(VolumeFeed {
             admin: self.clone(),
             name: name.to_owned(),

@@ -53,7 +53,8 @@ impl Admin {
     /// created, this one starts from the beginning.
     ///
     /// `is_restore` states that the file is an export of `name` in another cluster, so it may contain
-    /// writes that devices still have queued. Calls with one `resume_path` must agree on it.
+    /// writes that devices still have queued. It also keeps the access tokens of a deleted volume
+    /// with that name valid. Calls with one `resume_path` must agree on it.
     pub fn import_file_resumably(
         &self,
         path: &Path,
@@ -95,7 +96,6 @@ impl Admin {
             import.resumed_chunks = import.list_staged_chunks()?;
         }
         if import.resumed_chunks.is_none() {
-            let is_restore = is_restore || import.has_restore_marker()?;
             import.create_hidden_volume(page_size, is_restore)?;
             resume_file.iter().for_each(|file| file.write_volume_id(import.volume_id, page_size));
         }
@@ -145,13 +145,18 @@ impl Import<'_> {
 
     /// The id is always new. A previous one may have been published and deleted, and replicas of
     /// that volume would trust their cached pages.
-    fn create_hidden_volume(&mut self, page_size: PageSize, is_restore: bool) -> Result<()> {
+    fn create_hidden_volume(
+        &mut self,
+        page_size: PageSize,
+        is_declared_restore: bool,
+    ) -> Result<()> {
         self.volume_id = VolumeId(generate_id_bytes());
         let create = VolumeAdminOperation::Create {
             id: self.volume_id,
             page_size,
             is_importing: true,
-            is_restore,
+            is_restore: is_declared_restore || self.has_restore_marker()?,
+            keeps_tokens: is_declared_restore,
         };
         let volume = reference_by_name(self.name);
         self.admin.send_operation(&volume, Operation::Admin(create), false).map(drop)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Lsn, PageContent, PageIndex, PageSet, Result, SnapshotId,
-    TransactionId, bail,
+    TransactionId, VolumeId, bail,
     limits::{MAX_CHUNK_BYTES, MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit},
     wire::{
         Chunk, Exchange, Frame, Operation, PageCommit, Prefetch, SnapshotInfo, VolumeRef, Write,
@@ -141,11 +141,27 @@ impl Admin {
     }
 
     /// Returns the exact summary of (`since`, `until`]. `since` may have expired.
+    ///
+    /// Fails with `VolumeRecreated` if a recovery or a reuse of the name has made `since` ambiguous.
     pub fn get_changes(&self, name: &str, since: Lsn, until: Option<Lsn>) -> Result<ChangeSummary> {
-        let operation = Operation::Changes { since, until };
-        let frames = self.send_operation(&reference_by_name(name), operation, false)?;
+        Ok(self.resume_changes(name, None, since, until)?.1)
+    }
+
+    /// Like [`Self::get_changes`], with the volume id that came with `since`. It also returns the current id.
+    pub fn resume_changes(
+        &self,
+        name: &str,
+        volume_id: Option<VolumeId>,
+        since: Lsn,
+        until: Option<Lsn>,
+    ) -> Result<(VolumeId, ChangeSummary)> {
+        let id = self.resolve_position(name, volume_id, since)?.volume_id;
+        let volume = VolumeRef { name: name.to_owned(), id: Some(id) };
+        let frames = self.send_operation(&volume, Operation::Changes { since, until }, false)?;
         find_frame(frames, "Changes", |frame| match frame {
-            Frame::Changes { since, until, pages } => Some(ChangeSummary { since, until, pages }),
+            Frame::Changes { since, until, pages } => {
+                Some((id, ChangeSummary { since, until, pages }))
+            }
             _ => None,
         })
     }

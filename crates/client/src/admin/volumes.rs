@@ -5,7 +5,8 @@ use lazypage_core::{
     limits::check_name,
     wire::{
         AdminReply, ClusterOperation, CommitInfo, DeletedVolume, Frame, LeaseInfo, NamedSnapshot,
-        Operation, RebuildOptions, Request, VolumeAdminOperation, VolumeInfo, VolumeRef,
+        Operation, RebuildOptions, Request, SnapshotInfo, VolumeAdminOperation, VolumeInfo,
+        VolumeRef,
     },
 };
 
@@ -15,14 +16,31 @@ impl Admin {
     /// Creates an empty volume at LSN 0. Fails with `VolumeExists` if the name is taken.
     pub fn create_volume(&self, name: &str, page_size: PageSize) -> Result<VolumeInfo> {
         let id = VolumeId(generate_id_bytes());
-        let operation =
-            VolumeAdminOperation::Create { id, page_size, is_importing: false, is_restore: false };
+        let operation = VolumeAdminOperation::Create {
+            id,
+            page_size,
+            is_importing: false,
+            is_restore: false,
+            keeps_tokens: false,
+        };
         self.manage_volume(name, operation).and_then(read_volume_info)
     }
 
     /// Returns the state of a volume, linearizably.
     pub fn get_volume_info(&self, name: &str) -> Result<VolumeInfo> {
         self.manage_volume(name, VolumeAdminOperation::Info).and_then(read_volume_info)
+    }
+
+    /// Returns the head of the volume `name`, if `lsn` of `volume_id` is in its history. See
+    /// [`VolumeInfo::check_position`].
+    pub fn resolve_position(
+        &self,
+        name: &str,
+        volume_id: Option<VolumeId>,
+        lsn: Lsn,
+    ) -> Result<SnapshotInfo> {
+        let info = self.get_volume_info(name)?;
+        info.check_position(volume_id, lsn).map(|()| info.head)
     }
 
     /// Returns all volumes, ordered by name.

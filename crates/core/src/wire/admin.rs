@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BackupOperation, SnapshotInfo};
+use super::{BackupOperation, EarlierHistory, SnapshotInfo};
 use crate::{
     Error, LeaseId, Lsn, OutcomeRecord, PageSize, TransactionId, VolumeId, format::Optional,
 };
@@ -20,6 +20,9 @@ pub enum VolumeAdminOperation {
         is_importing: bool,
         /// The imported file is an export of this volume, also if the shard has never had the name.
         is_restore: bool,
+        /// The operator has declared the restore, so the access tokens of the last volume stay valid.
+        #[serde(with = "Optional::<4>")]
+        keeps_tokens: bool,
     },
     /// Replies `Volume`, linearizably.
     Info,
@@ -204,6 +207,9 @@ pub struct VolumeInfo {
     /// The name that a fork's parent had, and the LSN of the fork's first snapshot.
     #[serde(with = "Optional::<89>")]
     pub forked_from: Option<(String, Lsn)>,
+    /// See [`Self::check_position`].
+    #[serde(with = "Optional::<90>")]
+    pub earlier_histories: Vec<EarlierHistory>,
 }
 
 /// A volume that can still be undeleted.

@@ -7,10 +7,10 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use lazypage_core::{
     Result, VolumeId, error,
-    format::{Input, encode_value},
+    format::{Input, Optional, encode_value},
     wire::DeletedVolume,
 };
-use lazypage_shard::{Delegation, Shard};
+use lazypage_shard::{Delegation, NameClaim, RetiredName, Shard};
 use lazypage_transport::server::FrameSink;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,7 @@ pub enum NameRequest {
     /// To the home shard. Replies `delegation`.
     ReadDelegation(String),
     /// To the home shard. Fails with `VolumeExists` if a volume of another shard has the name.
+    /// Replies `name_use`.
     Delegate { name: String, holder: u32 },
     /// Tells the home shard that `shard_id` has forks of `names`. Replies `holders`.
     Register { shard_id: u32, names: Vec<String> },
@@ -39,6 +40,8 @@ pub enum NameRequest {
     Release(Vec<String>),
     /// Registers the shard's forks now.
     Repair,
+    /// To the home shard, before a volume gives up the name.
+    Retire { name: String, retired_name: RetiredName },
 }
 
 /// The fields that its [`NameRequest`] does not mention are empty.
@@ -50,6 +53,8 @@ pub struct NameReply {
     /// See [`Shard::list_fork_names`].
     pub fork_names: BTreeMap<String, Option<VolumeId>>,
     pub deleted_volumes: Vec<DeletedVolume>,
+    #[serde(with = "Optional::<4>")]
+    pub name_use: NameClaim,
 }
 
 fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
@@ -111,6 +116,7 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         NameRequest::ReadDelegation(name) => reply.delegation = shard.get_delegation(&name),
         NameRequest::Delegate { name, holder } => {
             delegate_name(node, shard, &name, Some(holder)).await?;
+            reply.name_use = shard.describe_name_use(&name);
         }
         NameRequest::Register { shard_id, names } => {
             reply.holders = repair::register_names(shard, shard_id, &names).await?;
@@ -124,6 +130,9 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         NameRequest::Release(names) => {
             shard.raise_name_fence().await?;
             reply.fork_names = select_fork_names(&names);
+        }
+        NameRequest::Retire { name, retired_name } => {
+            shard.retire_name(&name, retired_name).await?
         }
         NameRequest::Repair => repair::register_forks(node, shard).await?,
     }

@@ -5,7 +5,7 @@ use lazypage_core::{
     limits::{check_limit, check_name},
     wire::{AdminReply, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
 };
-use lazypage_shard::ForkRequest;
+use lazypage_shard::{CreateRequest, ForkRequest};
 
 use super::{
     Context,
@@ -13,7 +13,7 @@ use super::{
     feed::{send_commits, send_new_commits},
     write::{Intent, Writer},
 };
-use crate::names::{claim_name, list_deleted_volumes};
+use crate::names::{claim_name, list_deleted_volumes, retire_name};
 
 /// Commits in one reply to `Log`.
 const MAX_LOG_LENGTH: u32 = 10_000;
@@ -35,8 +35,10 @@ pub async fn run_admin_operation(
         Fork { ref name, id, lsn } => {
             let (parent_id, device) =
                 (context.resolve_linearizably(volume).await?, &context.claims.device);
+            let (has_named_token, lease_id) =
+                (!context.claims.includes_all_volumes(), rand::random());
             let request =
-                ForkRequest { parent_id, lsn, id, name, device, lease_id: rand::random() };
+                ForkRequest { parent_id, lsn, id, name, device, has_named_token, lease_id };
             shard.fork_volume(request, claim_name(context.node, shard, name)).await?;
             tracing::info!(volume = volume.name, fork = name, %id, device, "forked a volume");
             id
@@ -57,12 +59,18 @@ pub async fn run_admin_operation(
             let forks = id.map_or(Ok(Vec::new()), |id| shard.list_forks(id))?;
             return context.sink.send_frame(&Frame::Admin(AdminReply::Volumes(forks))).await;
         }
-        Create { id, page_size, is_importing: true, is_restore: true } => {
-            shard.create_volume_for_restore(&volume.name, id, page_size).await?;
-            id
-        }
-        Create { id, page_size, is_importing, .. } => {
-            shard.create_volume(&volume.name, id, page_size, is_importing).await?;
+        Create { id, page_size, is_importing, is_restore, keeps_tokens } => {
+            let claims = context.claims;
+            let request = CreateRequest {
+                name: &volume.name,
+                volume_id: id,
+                page_size,
+                is_importing,
+                is_restore,
+                keeps_tokens,
+                exempt_device: (!claims.includes_all_volumes()).then_some(&*claims.device),
+            };
+            shard.propose_creation(request).await?;
             id
         }
         Delete { transaction_id } => return delete_volume(context, volume, transaction_id).await,
@@ -150,12 +158,12 @@ fn require_id(volume: &VolumeRef) -> Result<VolumeId> {
         .ok_or_else(|| error!(InvalidArgument, "the request lacks the id of {:?}", volume.name))
 }
 
-/// Returns the id of `volume` if a volume with that name has it, deleted or not. The token covers
-/// only the name.
+/// Returns the id of `volume` if a volume with that name has it, deleted or not.
 async fn find_stored_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<Option<VolumeId>> {
     let id = require_id(volume)?;
     context.shard.read_barrier().await?;
-    Ok(context.shard.has_stored_volume(id, &volume.name).then_some(id))
+    let is_stored = context.shard.has_stored_volume(id, &volume.name);
+    is_stored.then(|| context.check_token(id)).transpose()
 }
 
 /// Succeeds also if the volume is already deleted, since a request may be delivered twice.
@@ -166,6 +174,7 @@ async fn delete_volume(
 ) -> Result<()> {
     let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
     let device = &context.claims.device;
+    retire_name(context.node, context.shard, &volume.name, id).await?;
     context.shard.delete_volume(id, transaction_id, device).await?;
     tracing::warn!(volume = volume.name, %id, device, "deleted a volume");
     Ok(())
@@ -187,6 +196,7 @@ async fn undelete_volume(
 
 async fn purge_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
     let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
+    retire_name(context.node, context.shard, &volume.name, id).await?;
     context.shard.purge_volume(id).await?;
     tracing::warn!(volume = volume.name, %id, device = context.claims.device, "purged a volume");
     let ownership = super::cluster::get_ownership(context.node);

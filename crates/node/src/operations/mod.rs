@@ -25,10 +25,23 @@ use lazypage_shard::SnapshotView;
 use crate::{admission::BacklogGuard, context::Context, prefetch::send_prefetch};
 
 impl Context<'_> {
+    /// Returns `volume_id`, unless the token was issued for another volume of the same name.
+    fn check_token(&self, volume_id: VolumeId) -> Result<VolumeId> {
+        let claims = self.claims;
+        if !claims.includes_all_volumes() {
+            self.shard.check_token(volume_id, &claims.device, claims.get_latest_issue_time_ms())?;
+        }
+        Ok(volume_id)
+    }
+
     /// Resolves a name from the applied state. A failure is confirmed linearizably.
     async fn resolve_volume(&self, volume: &VolumeRef) -> Result<VolumeId> {
-        match self.shard.resolve_volume(volume) {
-            Ok(head) => Ok(head.snapshot.volume_id),
+        match self
+            .shard
+            .resolve_volume(volume)
+            .and_then(|it| self.check_token(it.snapshot.volume_id))
+        {
+            Ok(volume_id) => Ok(volume_id),
             Err(_) => self.resolve_linearizably(volume).await,
         }
     }
@@ -36,7 +49,7 @@ impl Context<'_> {
     /// Resolves a name after everything acknowledged so far is applied here.
     async fn resolve_linearizably(&self, volume: &VolumeRef) -> Result<VolumeId> {
         self.shard.read_barrier().await?;
-        Ok(self.shard.resolve_volume(volume)?.snapshot.volume_id)
+        self.check_token(self.shard.resolve_volume(volume)?.snapshot.volume_id)
     }
 
     /// Opens a snapshot, by default the head.

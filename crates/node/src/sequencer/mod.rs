@@ -35,7 +35,7 @@ pub use self::{
     row_check::{RowCheck, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
-use crate::{blocking::ThreadPermit, sandbox::InlineRunner};
+use crate::{blocking::ThreadPermit, clock::Clock, sandbox::InlineRunner};
 
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,6 +64,8 @@ pub struct Sequencer {
     shard: Shard,
     term: u64,
     started_at: Instant,
+    /// Dates each write when it is decided.
+    clock: Clock,
     machine: Mutex<Machine>,
     /// Holds the pending pages. Only the owner of the turn locks it.
     runner: Mutex<InlineRunner>,
@@ -92,11 +94,18 @@ impl Drop for ArrivalGuard<'_> {
 
 impl Sequencer {
     /// `runner` may have any applied snapshot of the volume.
-    fn start(shard: &Shard, term: u64, machine: Machine, runner: InlineRunner) -> Arc<Self> {
+    fn start(
+        shard: &Shard,
+        term: u64,
+        clock: Clock,
+        machine: Machine,
+        runner: InlineRunner,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shard: shard.clone(),
             term,
             started_at: Instant::now(),
+            clock,
             machine: Mutex::new(machine),
             runner: Mutex::new(runner),
             is_hot: AtomicBool::new(false),

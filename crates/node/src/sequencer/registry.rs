@@ -12,7 +12,10 @@ use lazypage_shard::{Shard, VolumeHead};
 use parking_lot::Mutex;
 
 use super::{Machine, Sequencer};
-use crate::sandbox::{InlinePool, InlineRunner};
+use crate::{
+    clock::Clock,
+    sandbox::{InlinePool, InlineRunner},
+};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// From this rate on, a volume keeps its SQLite connection. So the node's rate bounds their number.
@@ -33,14 +36,15 @@ struct Entry {
 /// The sequencers of a node.
 pub struct Sequencers {
     inline_pool: Arc<InlinePool>,
+    clock: Clock,
     entries: Mutex<HashMap<VolumeId, Entry>>,
     /// When one of their scripts last postponed leader balancing.
     postponed_at: Mutex<Option<Instant>>,
 }
 
 impl Sequencers {
-    pub fn new(inline_pool: Arc<InlinePool>) -> Self {
-        Self { inline_pool, entries: Mutex::default(), postponed_at: Mutex::default() }
+    pub fn new(inline_pool: Arc<InlinePool>, clock: Clock) -> Self {
+        Self { inline_pool, clock, entries: Mutex::default(), postponed_at: Mutex::default() }
     }
 
     /// Returns the volume's sequencer for the current term, starting one if necessary.
@@ -63,7 +67,7 @@ impl Sequencers {
         let keys = PendingKeys::new(catalog, rowid_history);
         let machine = Machine::new(Head { snapshot, outcome_count }, keys);
         let runner = InlineRunner::new(self.inline_pool.clone(), shard.open_head(volume_id)?);
-        let sequencer = Sequencer::start(shard, status.term, machine, runner);
+        let sequencer = Sequencer::start(shard, status.term, self.clock.clone(), machine, runner);
         let entry = Entry {
             sequencer: sequencer.clone(),
             used_at,

@@ -26,7 +26,7 @@ use crate::{
     state::Generation,
 };
 
-/// Two clusters that restore one backup get the same generation, and so the same volume ids, with at
+/// Two clusters that restore one backup get the same generation, and so the same object names, with at
 /// most the reciprocal of this probability.
 const GENERATION_OFFSET_COUNT: u32 = 4096;
 /// The limit of each shard's [`CopyLimiter`].
@@ -75,7 +75,8 @@ impl Shard {
         }
         // With `oldest_owned` at 0, the checkpoint also accounts for this cluster's earlier generation.
         let current = self.ensure_generation(term).await?.current - 1;
-        checkpoint.header.generation = Some(Generation { current, oldest_owned: 0, ..source });
+        checkpoint.header.generation =
+            Some(Generation { current, oldest_owned: 0, id_nonce: None, ..source });
         let lease_ms = convert_to_millis(self.config.lease_duration);
         let lease_deadline_ms = checkpoint.header.time.clock_ms.saturating_add(lease_ms);
         for volume in &mut checkpoint.volumes {

@@ -274,7 +274,12 @@ impl Ownership {
 
     /// Returns whether this cluster got its `generation` on empty storage. Earlier releases used 0.
     pub(crate) async fn is_first_generation(&self, generation: u32) -> bool {
-        generation == 0 || generation == derive_first_generation(*self.0.cluster_id.wait().await)
+        generation == 0 || generation == derive_first_generation(self.get_cluster_id().await)
+    }
+
+    /// Waits until this node knows the id of its cluster.
+    pub(crate) async fn get_cluster_id(&self) -> ClusterId {
+        *self.0.cluster_id.wait().await
     }
 
     /// Fails unless this cluster owns the storage at some time after the call.

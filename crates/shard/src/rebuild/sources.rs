@@ -21,7 +21,7 @@ use crate::{
     deletion::sort_by_deletion,
     naming::extract_generation,
     ownership::check_shard_count,
-    state::{DeletedNames, Deletion, Volume},
+    state::{DeletedNames, Deletion, Generation, RetiredNames, Volume},
 };
 
 /// The number of consecutive generations through which a volume's id is followed.
@@ -52,18 +52,32 @@ pub(super) struct Sources {
     pub purge_watermark: Option<ObjectId>,
     /// The deleted names of the checkpoints.
     pub deleted_names: DeletedNames,
+    /// The retired names of the checkpoints.
+    pub retired_names: RetiredNames,
     /// Why the volumes of the generations before that one are unknown.
     pub damage: Option<Error>,
     /// For each generation that was read, the volumes that it has or had.
     known_ids: Vec<(u32, BTreeSet<VolumeId>)>,
+    /// The [`Generation::id_nonce`] of each generation that was read and has one.
+    id_nonces: BTreeMap<u32, [u8; 16]>,
     named_volumes: BTreeMap<Arc<str>, Vec<Arc<Volume>>>,
 }
 
+/// Returns the nonce from which a generation derives the ids of the volumes that it adopts.
+fn build_adoption_nonce(generation: u32, id_nonce: Option<[u8; 16]>) -> Vec<u8> {
+    generation.to_le_bytes().into_iter().chain(id_nonce.into_iter().flatten()).collect()
+}
+
 /// Gives `volume` the id that it has after its adoption by `generation`. The id is derived, so a
-/// repeated rebuild adopts nothing twice.
-pub(super) fn assign_adopted_id(volume: &mut Volume, generation: u32) {
+/// repeated rebuild adopts nothing twice. With `recovery_time_ms`, it records the previous history.
+pub(super) fn assign_adopted_id(
+    volume: &mut Volume,
+    generation: Generation,
+    recovery_time_ms: Option<u64>,
+) {
     if !volume.has_final_head() {
-        volume.reissue_id(&generation.to_le_bytes());
+        let nonce = build_adoption_nonce(generation.current, generation.id_nonce);
+        volume.reissue_id(&nonce, recovery_time_ms);
     }
 }
 
@@ -77,7 +91,8 @@ impl Sources {
         self.known_ids.iter().any(|&(last, ref known_ids)| {
             let mut ids = vec![volume.head.snapshot.volume_id];
             for adopter in generation.max(last.saturating_sub(MAX_ADOPTION_COUNT)) + 1..=last {
-                let derive_id = |id: &VolumeId| Volume::derive_id(*id, &adopter.to_le_bytes());
+                let nonce = build_adoption_nonce(adopter, self.id_nonces.get(&adopter).copied());
+                let derive_id = |id: &VolumeId| Volume::derive_id(*id, &nonce);
                 ids.extend(Vec::from_iter(ids.iter().map(derive_id)));
             }
             ids.iter().any(|id| known_ids.contains(id))
@@ -89,6 +104,10 @@ impl Sources {
         let ids = ids.chain(header.iter_adopted_ids()).chain(header.iter_purged_ids()).collect();
         volumes.retain(|volume| !self.has_successor(volume, generation));
         self.known_ids.push((generation, ids));
+        self.id_nonces.extend(header.generation.and_then(|it| Some((generation, it.id_nonce?))));
+        for (digest, retired_name) in &header.retired_names {
+            self.retired_names.entry(*digest).or_insert_with(|| retired_name.clone());
+        }
         self.purge_watermark = self.purge_watermark.max(header.purge_watermark);
         self.deleted_names.insert_older_ids(header.iter_deleted_names().collect());
         sort_by_deletion(&header, &mut volumes);

@@ -49,7 +49,7 @@ impl ShardState {
     }
 
     pub(super) fn fork_volume(&mut self, fork: Fork) -> Result<()> {
-        let Fork { id, name, parent: snapshot, device, name_fence } = fork;
+        let Fork { id, name, parent: snapshot, device, name_fence, lineage } = fork;
         if self.has_created_volume(id, &name)? {
             return Ok(());
         }
@@ -98,6 +98,7 @@ impl ShardState {
             restored_at_ms: first_undated_lsn.and(Some(time.wall_ms)),
             first_undated_lsn,
             fork_origin: Some(Box::new(origin)),
+            lineage,
             ..Volume::default()
         }));
         self.change_counts.storage += 1;

@@ -7,6 +7,7 @@ mod consumers;
 mod devices;
 mod floor;
 mod forks;
+mod lineage;
 mod names;
 mod periodic;
 mod released;
@@ -20,6 +21,8 @@ mod values;
 pub(crate) mod version1;
 mod volume;
 
+pub use lineage::RetiredName;
+pub(crate) use lineage::{LINEAGE_CLUSTER_VERSION, Lineage, RetiredNames};
 pub use names::Delegation;
 pub(crate) use slots::select_first_slot;
 pub(crate) use tail::TailPage;
@@ -65,6 +68,8 @@ pub(crate) struct Generation {
     /// Objects of earlier generations are never deleted.
     pub oldest_owned: u32,
     pub shard_count: u32,
+    /// Makes the ids of adopted volumes differ between two clusters that have the same generation.
+    pub id_nonce: Option<[u8; 16]>,
 }
 
 pub(crate) type DeletedNames = RecentIds<Digest, MAX_TOMBSTONE_COUNT>;
@@ -93,6 +98,7 @@ pub(crate) struct ShardHeader {
     #[serde(with = "lazypage_core::format::Required::<96>")]
     pub name_directory: names::NameDirectory,
     pub consumers: consumers::Consumers,
+    pub retired_names: RetiredNames,
 }
 
 impl ShardHeader {
@@ -279,8 +285,9 @@ impl ShardState {
         ));
         match command.operation {
             Operation::Tick | Operation::ReportHotPages(_) => {}
-            Operation::Initialize { generation: current, shard_count } => {
-                let generation = Generation { current, oldest_owned: current, shard_count };
+            Operation::Initialize { generation: current, shard_count, id_nonce } => {
+                let generation =
+                    Generation { current, oldest_owned: current, shard_count, id_nonce };
                 self.header.generation.get_or_insert(generation);
             }
             Operation::CreateVolume {
@@ -290,7 +297,9 @@ impl ShardState {
                 import_timeout_ms,
                 first_slot,
                 is_restore,
+                lineage,
             } => {
+                let is_duplicate = self.volumes.contains_key(&id);
                 self.create_volume(
                     id,
                     &name,
@@ -299,6 +308,9 @@ impl ShardState {
                     first_slot,
                     is_restore,
                 )?;
+                if !is_duplicate {
+                    self.update_volume(id, |volume| volume.lineage = lineage)?;
+                }
             }
             Operation::PurgeVolume(id) => {
                 if let Some(volume) = self.volumes.get(&id) {
@@ -364,12 +376,16 @@ impl ShardState {
                 })?;
             }
             Operation::Feed(operation) => self.apply_feed_operation(operation)?,
+            Operation::RetireName(digest, name) => self.header.retire_name(digest, name),
+            Operation::AdoptRetiredNames(names) => self.header.adopt_retired_names(names),
             Operation::RaiseNameFence => self.header.name_directory.fence += 1,
             Operation::SetDelegation(name, delegation) => self.set_delegation(name, delegation)?,
             Operation::BeginRestore { generation, state_digest } => {
                 self.begin_restore(generation, state_digest)?;
             }
-            Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
+            Operation::ReissueVolumeIds { nonce, recovery_time_ms } => {
+                self.reissue_volume_ids(&nonce, recovery_time_ms)
+            }
             Operation::AdoptGenerations { oldest_generation, report } => {
                 self.header.rebuild_report = Some(report);
                 self.header.adopted_ids.clear();
@@ -458,7 +474,9 @@ impl ShardState {
         match operation {
             Delete { .. } if volume.head.is_importing => Err(create_not_found_error(id)),
             _ if volume.deletion.is_none() => Ok(()),
-            BeginUndelete(_) | FinishUndelete(_) => self.check_name_is_free(&volume.name),
+            BeginUndelete(_) | FinishUndelete(_) | RecordNamesake => {
+                self.check_name_is_free(&volume.name)
+            }
             Delete { .. } | Flush { .. } | Compact(_) | ReleaseLeases(_) => Ok(()),
             _ => Err(create_not_found_error(id)),
         }
@@ -584,14 +602,14 @@ impl ShardState {
         }
     }
 
-    fn reissue_volume_ids(&mut self, nonce: &[u8]) {
+    fn reissue_volume_ids(&mut self, nonce: &[u8], recovery_time_ms: Option<u64>) {
         // They may have read commits that are lost.
         self.header.consumers = Default::default();
         for volume in self.iter_volumes().cloned().collect::<Vec<_>>() {
             self.purge_volume(volume.head.snapshot.volume_id);
             if !volume.head.is_importing {
                 let mut volume = Arc::unwrap_or_clone(volume);
-                volume.reissue_id(nonce);
+                volume.reissue_id(nonce, recovery_time_ms);
                 self.insert_volume(Arc::new(volume));
             }
         }

@@ -2,6 +2,7 @@
 
 use lazypage_core::{
     Digest, Error, LeaseId, Lsn, Result, TransactionId, VolumeId, VolumeRestore, bail, error,
+    wire::EarlierHistory,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,17 @@ const RESTORE_LEASE_ID: LeaseId = 0;
 pub(crate) struct Predecessor {
     id: VolumeId,
     last_lsn: Lsn,
+}
+
+impl Predecessor {
+    /// The time of the restore is unknown.
+    pub(super) fn to_earlier_history(self) -> EarlierHistory {
+        EarlierHistory {
+            volume_id: Some(self.id),
+            last_shared_lsn: self.last_lsn,
+            end_time_ms: Some(0),
+        }
+    }
 }
 
 impl Volume {

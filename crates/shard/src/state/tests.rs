@@ -58,6 +58,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         rowid_changes: Default::default(),
         catalog_changes: None,
         is_undated: false,
+        keeps_time_order: false,
         user_version: None,
     };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))
@@ -197,7 +198,7 @@ fn a_forced_recovery_changes_the_id_and_keeps_the_content() {
     take_lease(&mut state, "tablet", 1, Vec::new()).unwrap();
     let (old_head, unflushed_bytes) =
         (state.get_volume(ID).unwrap().head, state.get_unflushed_bytes());
-    let command = Command::decode(&crate::encode_forced_recovery_command([3; 16])).unwrap();
+    let command = Command::decode(&crate::encode_forced_recovery_command([3; 16], 7, 5)).unwrap();
     state.apply_command(command).unwrap();
 
     let resolve_name = |id| state.resolve_volume(&VolumeRef { name: "jobs".into(), id });
@@ -206,6 +207,8 @@ fn a_forced_recovery_changes_the_id_and_keeps_the_content() {
     assert_eq!(volume.head.snapshot.id, old_head.snapshot.id);
     assert!(volume.retention.get_leases().is_empty());
     assert_eq!(state.get_unflushed_bytes(), unflushed_bytes);
+    let is_continued = |lsn| volume.get_info().check_position(Some(ID), lsn).is_ok();
+    assert_eq!([1, 2].map(is_continued), [true, false]);
 }
 
 #[test]

@@ -113,7 +113,9 @@ impl From<Operation> for command::Operation {
         use Operation::*;
         match operation {
             Tick => Self::Tick,
-            Initialize { generation, shard_count } => Self::Initialize { generation, shard_count },
+            Initialize { generation, shard_count } => {
+                Self::Initialize { generation, shard_count, id_nonce: None }
+            }
             CreateVolume { id, name, page_size, import_timeout_ms } => Self::CreateVolume {
                 id,
                 name,
@@ -121,6 +123,7 @@ impl From<Operation> for command::Operation {
                 import_timeout_ms,
                 first_slot: 0,
                 is_restore: false,
+                lineage: Default::default(),
             },
             DeleteVolume(id) => Self::PurgeVolume(id),
             Volume(id, operation) => Self::Volume(id, operation.into()),
@@ -135,7 +138,7 @@ impl From<Operation> for command::Operation {
             AdoptGenerations { oldest_generation, report } => {
                 Self::AdoptGenerations { oldest_generation, report: Arc::new(report.into()) }
             }
-            ReissueVolumeIds { nonce } => Self::ReissueVolumeIds { nonce },
+            ReissueVolumeIds { nonce } => Self::ReissueVolumeIds { nonce, recovery_time_ms: None },
             Deduplicated(transaction_id, id, operation) => {
                 Self::Deduplicated(transaction_id, id, operation.into())
             }
@@ -155,6 +158,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 rowid_changes: Default::default(),
                 catalog_changes: None,
                 is_undated: false,
+                keeps_time_order: false,
                 user_version: None,
             })),
             TakeLease { lease_id, device, duration_ms, released } => {
@@ -199,6 +203,7 @@ impl From<ShardHeader> for super::ShardHeader {
             name_directory: Default::default(),
             restored_state: None,
             consumers: Default::default(),
+            retired_names: Default::default(),
             deleted_names: Default::default(),
             adopted_ids: Default::default(),
             time: header.time,

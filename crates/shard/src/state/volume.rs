@@ -19,12 +19,13 @@ use lazypage_layers::{Extent, Layer, Manifest, ObjectId, PageTable};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    devices::Devices, floor::round_deadline, restore::Predecessor, retention::Retention,
-    slots::RowidSlots, tail::Tail, values::StagedValues,
+    devices::Devices, floor::round_deadline, lineage::Lineage, restore::Predecessor,
+    retention::Retention, slots::RowidSlots, tail::Tail, values::StagedValues,
 };
 use crate::{
     VolumeHead,
     command::{StoredChunk, Timestamp, UploadKey, VolumeOperation, Write},
+    snapshot_times::order_commit_time,
 };
 
 /// The limit on the unfinished uploads of one volume. Any commit ends those on older bases.
@@ -77,6 +78,9 @@ pub(crate) struct Volume {
     pub fork_origin: Option<Box<super::forks::ForkOrigin>>,
     /// The id that the volume had when it was first forked. A rebuild does not change it.
     pub ancestor_id: Option<VolumeId>,
+    pub lineage: Lineage,
+    /// The Unix time of the last commit with [`Write::keeps_time_order`], or 0.
+    pub last_commit_time_ms: u64,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -135,6 +139,7 @@ impl Volume {
             retention_ms: self.retention.get_periodic_snapshots().get_volume_retention_ms(),
             forked_from: (self.fork_origin.as_ref())
                 .map(|origin| (origin.parent_name.clone(), origin.snapshot.lsn)),
+            earlier_histories: self.list_earlier_histories(),
         }
     }
 
@@ -192,7 +197,9 @@ impl Volume {
 
     /// Derives a new id from the current one and `nonce`, and drops the leases and uploads, which
     /// belong to devices that know the old id. A restore keeps the leases, since its devices resume.
-    pub fn reissue_id(&mut self, nonce: &[u8]) {
+    /// With `recovery_time_ms`, it records the previous history.
+    pub fn reissue_id(&mut self, nonce: &[u8], recovery_time_ms: Option<u64>) {
+        recovery_time_ms.into_iter().for_each(|time_ms| self.record_recovery(time_ms));
         if !self.is_prepared_for_restore() {
             self.retention.release_matching_leases(|_| true);
         }
@@ -346,6 +353,11 @@ impl Volume {
             VolumeOperation::SetRetention { retention_ms, cluster_periods } => {
                 self.retention.set_volume_retention(retention_ms, cluster_periods, time.clock_ms);
             }
+            VolumeOperation::RecordNamesake => {
+                if let Some(deletion) = &self.deletion {
+                    self.lineage.add_namesake(deletion.time.wall_ms, time.wall_ms, None);
+                }
+            }
         }
         Ok(())
     }
@@ -396,6 +408,11 @@ impl Volume {
             commit.previous_page_count = previous.page_count;
             commit.page_size = previous.page_size;
             self.retention.record_commit(previous, time, entry.record.time_ms, write.periods);
+            if write.keeps_time_order {
+                let time_ms = &mut entry.record.time_ms;
+                *time_ms = order_commit_time(*time_ms, self.last_commit_time_ms);
+                self.last_commit_time_ms = *time_ms;
+            }
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
             if write.is_undated {

@@ -24,9 +24,14 @@ async fn fork_volume(
         id,
         name,
         device: "office",
+        has_named_token: false,
         lease_id: rand::random(),
     };
-    leader.fork_volume(request, async { Ok(name_fence) }).await?;
+    leader
+        .fork_volume(request, async {
+            Ok(lazypage_shard::NameClaim { fence: name_fence, ..Default::default() })
+        })
+        .await?;
     let first_id = leader.get_head(id)?.snapshot.id;
     assert_eq!(first_id.lsn, lsn.unwrap_or(parent.get_lsn()));
     Ok(parent.create_fork(number, first_id))

@@ -1,7 +1,10 @@
 //! Periodic snapshots, and finding a snapshot by its time.
 
+use std::sync::Arc;
+
 use lazypage_core::{ErrorKind, Lsn, TransactionId};
-use rand::Rng;
+use lazypage_shard::{ClusterVersionGate, ShardConfig};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
     random_faults::{accept_transient, get_seeds, run_scenarios},
@@ -82,4 +85,39 @@ async fn a_zero_retention_frees_periodic_snapshots_for_good() {
     set_retention(4, Some(DAY_MS)).await.unwrap();
     assert_eq!(list_retained_lsns().await, [6]);
     assert!(cluster.store.count_layer_bytes().await < old_bytes / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_includes_no_later_commit_when_the_clock_moves_backwards() {
+    for is_ordered in [true, false] {
+        let cluster_version_gate = ClusterVersionGate(Arc::new(move |_| is_ordered));
+        let cluster =
+            TestShard::start(ShardConfig { cluster_version_gate, ..Default::default() }).await;
+        let leader = cluster.wait_for_leader().await;
+        let mut model = VolumeModel::create_volume(&leader, 1).await;
+        let mut rng = StdRng::seed_from_u64(1);
+        // The highest time up to each commit.
+        let mut max_times = Vec::new();
+        for index in 0..60 {
+            model.time_ms = DAY_MS + index * 1000 - rng.random_range(0..5000);
+            model.commit_pages(&leader, 1, 0..1).await;
+            max_times.push(model.time_ms.max(max_times.last().copied().unwrap_or(0)));
+        }
+        let commits = leader.list_commits(model.id, None, 100).await.unwrap();
+        let times = Vec::from_iter(commits.iter().rev().map(|commit| commit.time_ms));
+        assert_eq!(times == max_times, is_ordered);
+        for time_ms in (max_times[0]..DAY_MS + MINUTE_MS).step_by(250) {
+            let expected_lsn = max_times.partition_point(|&max_ms| max_ms <= time_ms) as Lsn;
+            let commit = leader.find_snapshot_by_time(model.id, time_ms).await.unwrap();
+            assert_eq!(commit.lsn, expected_lsn, "time_ms {time_ms}, is_ordered {is_ordered}");
+        }
+
+        // One commit from the next year does not date the later ones.
+        for time_ms in [366 * DAY_MS, 2 * DAY_MS, 3 * DAY_MS] {
+            model.time_ms = time_ms;
+            model.commit_pages(&leader, 1, 0..1).await;
+        }
+        let commit = leader.find_snapshot_by_time(model.id, 3 * DAY_MS).await.unwrap();
+        assert_eq!((commit.lsn, commit.time_ms), (model.get_lsn(), 3 * DAY_MS));
+    }
 }

@@ -97,6 +97,16 @@ fn tokens_of_other_libraries_are_accepted_unless_they_would_permit_too_much() {
     verify(json!({ "alg": "Ed25519" }), json!({})).unwrap();
     verify(json!({}), json!({ "aud": "api", "iss": "backend", "iat": 1.5, "nbf": 530.5 })).unwrap();
     verify(json!({}), json!({ "aud": ["api", "sync"] })).unwrap();
+    for (issue_time, expected_ms) in [
+        (json!(1.5), Some(1500)),
+        (json!(2), Some(2999)),
+        (json!(1_800_000_000_000u64), None),
+        (json!("yesterday"), None),
+        (Value::Null, None),
+    ] {
+        let claims = verify(json!({}), json!({ "iat": issue_time })).unwrap();
+        assert_eq!(claims.get_latest_issue_time_ms(), expected_ms, "{issue_time}");
+    }
     assert_eq!(verify(json!({}), json!({ "exp": 1000.75 })).unwrap().expiry_unix_s, 1000);
     let claims = verify(json!({}), json!({ "tbl": { "insert": ["Note"], "update": ["*"] } }));
     let tables = claims.unwrap().tables.clone().unwrap();

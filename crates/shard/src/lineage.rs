@@ -1,0 +1,73 @@
+//! A shard's checks of access tokens and positions against a volume's lineage. `state/lineage.rs` has the rules.
+
+use lazypage_core::{Digest, Result, VolumeId, wire::HistoryPosition};
+
+use crate::{
+    NameClaim, RetiredName, Shard,
+    command::Operation,
+    state::{LINEAGE_CLUSTER_VERSION, Lineage},
+};
+
+impl Shard {
+    /// Fails with `PermissionDenied` unless a token of `device` that names the volume, deleted or not, and
+    /// that was issued at the Unix time `issue_time_ms`, is meant for it.
+    pub fn check_token(
+        &self,
+        volume_id: VolumeId,
+        device: &str,
+        issue_time_ms: Option<u64>,
+    ) -> Result<()> {
+        self.lock_state().get_stored_volume(volume_id)?.check_token(device, issue_time_ms)
+    }
+
+    /// Returns whether `position` is provably in the history of the volume `volume_id`.
+    pub fn includes_position(
+        &self,
+        volume_id: VolumeId,
+        position: HistoryPosition,
+    ) -> Result<bool> {
+        let histories = self.lock_state().get_volume(volume_id)?.list_earlier_histories();
+        Ok(position.is_in_history(volume_id, &histories))
+    }
+
+    /// Returns what the home shard of its name must record before the volume is deleted. There is nothing
+    /// if the volume does not hold its name, or if the cluster version is too low.
+    pub fn prepare_name_retirement(&self, volume_id: VolumeId) -> Option<RetiredName> {
+        let is_enabled = self.has_cluster_version(LINEAGE_CLUSTER_VERSION);
+        let state = self.lock_state();
+        let volume = state.get_volume(volume_id).ok().filter(|it| is_enabled && it.is_named())?;
+        Some(volume.build_retired_name())
+    }
+
+    /// On the leader of the home shard of `name`, records that a volume gives it up.
+    pub async fn retire_name(&self, name: &str, retired_name: RetiredName) -> Result<()> {
+        let operation = Operation::RetireName(Digest::hash_bytes(name.as_bytes()), retired_name);
+        self.propose_operation(operation).await.map(drop)
+    }
+
+    /// On the home shard of `name`, returns a claim without a fence, with the earlier uses of the name.
+    pub fn describe_name_use(&self, name: &str) -> NameClaim {
+        let header = &self.lock_state().header;
+        NameClaim {
+            fence: None,
+            is_reused: header.has_retired_name(name),
+            retired_id: header.find_retired_name(name).map(|retired_name| retired_name.volume_id),
+        }
+    }
+
+    /// Completes the `lineage` of a volume that takes `name` now. `is_reused` is the answer of its home shard.
+    pub(crate) fn complete_lineage(
+        &self,
+        mut lineage: Lineage,
+        (name, is_reused): (&str, bool),
+        exempt_device: Option<&str>,
+    ) -> Lineage {
+        if !self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
+            return Lineage::default();
+        }
+        if is_reused || self.lock_state().header.has_retired_name(name) {
+            lineage.add_namesake(0, (self.config.wall_clock.0)(), exempt_device);
+        }
+        lineage
+    }
+}
