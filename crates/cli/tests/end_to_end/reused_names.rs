@@ -44,9 +44,9 @@ fn token_opens_no_later_volume_of_its_name_on_any_shard() {
         let mut names = (0..).map(|index| format!("parent{index}"));
         parents.extend(names.find(|name| lazypage_transport::find_shard_id(name, 4) == shard_id));
     }
-    let path = parents.iter().map(|name| cli.import_sql(name, &build_jobs_sql(1))).last().unwrap();
+    let paths = Vec::from_iter(parents.iter().map(|it| cli.import_sql(it, &build_jobs_sql(1))));
     let forks = parents.iter().map(|parent| format!("volume fork {parent} NAME"));
-    let others = ["volume create NAME".to_owned(), format!("import '{}' NAME", path.display())];
+    let others = ["volume create NAME".to_owned(), format!("import '{}' NAME", paths[0].display())];
     let commands = Vec::from_iter(forks.chain(others));
     let pairs = commands.iter().flat_map(|first| commands.iter().map(move |next| (first, next)));
     for (index, (first, next)) in pairs.enumerate() {
