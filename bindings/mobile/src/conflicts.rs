@@ -45,6 +45,7 @@ pub enum RowCause {
     SideEffect,
     Read,
     Failed,
+    Discardable,
 }
 
 /// `base` is the value before the device's edits, and `theirs` the committed one.

@@ -1,18 +1,46 @@
 //! Conflicts by row and column, and their resolution.
 
-use lazypage_conflict::{ConflictToken, FailedWrites, Resolution, ScratchDatabase, WriteConflict};
+use lazypage_conflict::{
+    ConflictToken, FailedWrites, Resolution, ScratchDatabase, WriteConflict, keeps_newer_values,
+};
 use lazypage_core::{Result, TransactionId, bail, script::Script};
 use lazypage_replica::ReplicaState;
 
 use crate::{Replica, sql::ScratchSessions};
 
 impl Replica {
+    /// Runs the queued writes that may assign the cells of a failed one, and have no recording.
+    fn record_superseding_writes(&self) -> Result<()> {
+        let shared = self.engine.lock_current();
+        let state = &shared.state;
+        let is_needed = state.iterate_undecided_entries().any(|it| state.needs_assigned_cells(it));
+        drop(shared);
+        match is_needed.then(|| self.engine.record_outbox()) {
+            // Those writes then count as assigning every column that they can write.
+            Some(Err(error)) if error.is_from_page_source => Ok(()),
+            result => result.unwrap_or(Ok(())),
+        }
+    }
+
+    /// Returns whether a run on the device shows that a retry of `id` replaces no newer value. It runs
+    /// only a `script` write for which the outbox cannot rule that out.
+    pub(crate) fn verify_script_retry(&self, id: TransactionId) -> Result<bool> {
+        let find_write = || self.engine.lock_current().state.find_possibly_superseded_write(id);
+        if find_write()?.is_none() {
+            return Ok(false);
+        }
+        self.record_superseding_writes()?;
+        let Some(write) = find_write()? else { return Ok(false) };
+        keeps_newer_values(&mut ScratchSessions::open(self)?, &write)
+    }
+
     /// Returns the writes that `collect` selects, after a sync if the snapshot may precede their
     /// refusals. Also returns whether it still may, which happens offline for a refusal without an LSN.
     fn collect_explained_writes(
         &self,
         collect: impl Fn(&ReplicaState) -> Result<FailedWrites>,
     ) -> Result<(FailedWrites, bool)> {
+        self.record_superseding_writes()?;
         let shared = self.engine.lock_current();
         let writes = collect(&shared.state)?;
         let (is_explained, is_offline) =

@@ -200,7 +200,14 @@ impl Replica {
 
     /// Queues a refused, blocked or unknown write again with its original expectations, followed
     /// by the writes that it blocked. Returns its id, which may be new.
+    ///
+    /// It fails with `InvalidArgument` if the write could replace a value that a later write of this
+    /// device has assigned. A blocked write for which that holds stays blocked.
     pub fn retry_write(&self, id: TransactionId) -> Result<TransactionId> {
+        #[cfg(feature = "sql")]
+        if self.verify_script_retry(id)? {
+            return self.engine.update(|shared| shared.state.retry_verified_entry(id, false));
+        }
         self.engine.update(|shared| shared.state.retry_entry(id, false))
     }
 

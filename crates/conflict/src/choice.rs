@@ -17,6 +17,8 @@ use super::{
 /// One conflict, and what its resolution needs to know about the rebase that has described it.
 pub(super) struct Listing {
     pub conflict: WriteConflict,
+    /// The application sees them after the rows of `conflict`.
+    pub discardable_rows: Vec<RowConflict>,
     /// The writes that have run, so that all their differences are listed.
     pub run_ids: BTreeSet<TransactionId>,
     /// The writes that have a row in the conflict.
@@ -82,6 +84,11 @@ impl<'a> Choice<'a> {
         (is_refused || self.listing.differing_ids.contains(&write.id)) && self.is_discard()
     }
 
+    /// Returns whether `write` is the first one of the conflict, and is not discarded.
+    pub fn requeues_first_write(&self, write: &FailedWrite) -> bool {
+        write.id == self.listing.conflict.transaction_id && !self.discards_write(write)
+    }
+
     /// Returns whether it keeps or supplies a value that [`Resolution::KeepMine`] would change.
     pub fn overrides_any_value(&self) -> bool {
         self.listing.conflict.rows.iter().enumerate().any(|(index, row)| {
@@ -135,13 +142,24 @@ impl<'a> Choice<'a> {
         self.iterate_rows(table, key).any(|(_, it)| *it == Resolution::KeepTheirs)
     }
 
-    /// Returns whether the row with `key` is listed as read or replaced, and does not keep theirs.
-    pub fn accepts_parent(&self, table: &str, key: &[(String, Value)]) -> bool {
-        let mut rows = self.iterate_rows(table, key);
-        rows.any(|(row, resolution)| {
-            (row.cause == RowCause::Read || row.is_replaced)
-                && *resolution != Resolution::KeepTheirs
-        })
+    /// Returns whether a write may reference `parent`, which has the differences of that row.
+    ///
+    /// A row that is listed as read or replaced must not keep theirs. Any choice accepts another row
+    /// whose differences are all listed as written values.
+    pub fn accepts_parent(&self, parent: &RowConflict) -> bool {
+        let rows = || self.iterate_rows(&parent.table, &parent.key);
+        let mut doubtful = rows().filter(|(row, _)| row.cause == RowCause::Read || row.is_replaced);
+        let is_listed = |name: &str| rows().any(|(row, _)| row.find_column(name).is_some());
+        match doubtful.next() {
+            Some(first) => {
+                [first].into_iter().chain(doubtful).any(|(_, it)| *it != Resolution::KeepTheirs)
+            }
+            None => {
+                !parent.is_replaced
+                    && !parent.columns.is_empty()
+                    && parent.columns.iter().all(|column| is_listed(&column.name))
+            }
+        }
     }
 
     /// Returns the value that it keeps or supplies in place of an assigned one.

@@ -35,6 +35,10 @@ pub trait ScratchDatabase {
     /// Returns the origin of each result column of `sql`.
     fn list_column_origins(&mut self, sql: &str) -> Result<Vec<ColumnOrigin>>;
 
+    /// Returns the tables under which a recording lists the changes of the full-text indexes with
+    /// external content.
+    fn list_external_index_tables(&mut self) -> Result<Vec<String>>;
+
     /// Runs `script` on [`Layer::Rebased`], and returns its recording. It fails with `NotResident`
     /// unless that covers every table.
     fn record_write(&mut self, script: Script, mode: WriteMode) -> Result<Script>;

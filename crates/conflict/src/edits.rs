@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     ErrorKind, Result,
-    script::{ChangeSource, ReuseCheck, RowChange, RowChangeKind, Rows, Value},
+    script::{
+        ChangeSource, ReuseCheck, RowChange, RowChangeKind, Rows, Value,
+        write_set::{compute_bytes_key, compute_number_key, compute_rowid_key},
+    },
 };
 use lazypage_replica::find_native_rowid;
 
@@ -30,6 +33,10 @@ pub(super) struct EditedRow {
     pub can_be_restored: bool,
     /// Whether the write has given another key to the row that had this one.
     has_vacated_key: bool,
+    /// Whether the write inserts or deletes the row, and a newer write has decided whether it exists.
+    pub is_superseded: bool,
+    /// The columns that keep their current values, because a newer write has assigned them.
+    pub superseded_names: BTreeSet<String>,
     /// Its key is the one before the write.
     pub row: RowConflict,
     /// Its key in the conflict, which an earlier write may have changed. It has none if it has taken
@@ -53,20 +60,37 @@ impl EditedRow {
         Some(row.encode_identity())
     }
 
+    /// Iterates over the dependency keys of the values that the write stores, and that its row has anyway.
+    pub fn iterate_existing_keys(&self) -> impl Iterator<Item = u64> {
+        let equal = self.row.columns.iter().filter(|column| column.mine == column.theirs);
+        let values = self.row.key.iter().map(|(_, value)| value).chain(equal.map(|it| &it.mine));
+        values.filter(|_| self.exists).filter_map(|value| match value {
+            Value::Null => None,
+            // The key of an allocated rowid also stands for the other rowids of its block.
+            Value::Integer(integer) if compute_rowid_key(*integer).is_some() => None,
+            Value::Integer(integer) => Some(compute_number_key(*integer as f64)),
+            Value::Real(real) => Some(compute_number_key(*real)),
+            Value::Text(text) => Some(compute_bytes_key(text.as_bytes())),
+            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => Some(compute_bytes_key(bytes)),
+        })
+    }
+
     /// Returns the row with its conflicting columns and those for which `is_listed`, if it has any.
     pub fn select_conflict(&self, is_listed: impl Fn(&str) -> bool) -> Option<RowConflict> {
         let mut row = self.row.clone();
         if !self.exists {
-            return (!self.is_inserted).then_some(RowConflict { is_deleted_by_them: true, ..row });
+            let is_conflict = !self.is_inserted || self.is_superseded;
+            return is_conflict.then_some(RowConflict { is_deleted_by_them: true, ..row });
         }
         row.columns.retain(|column| {
             let expected = if self.is_inserted { &column.mine } else { &column.base };
             column.theirs != *expected
                 || (self.row.is_replaced && column.theirs != column.mine)
+                || self.superseded_names.contains(&column.name)
                 || is_listed(&column.name)
         });
         row.is_inserted_by_them = self.is_inserted || row.is_replaced;
-        (row.is_inserted_by_them || !row.columns.is_empty()).then_some(row)
+        (row.is_inserted_by_them || self.is_superseded || !row.columns.is_empty()).then_some(row)
     }
 }
 
@@ -100,6 +124,8 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
                 is_unproven: false,
                 can_be_restored: false,
                 has_vacated_key: vacated_keys.contains(&identity),
+                is_superseded: false,
+                superseded_names: BTreeSet::new(),
                 row,
                 listed_key: Some(change.key.clone()),
                 new_key: None,

@@ -12,6 +12,7 @@ mod choice;
 mod database;
 mod derived_values;
 mod deviations;
+mod discardable_rows;
 mod edits;
 mod listing;
 mod parents;
@@ -34,7 +35,9 @@ use std::{fmt, str::FromStr};
 
 pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
+use lazypage_replica::compute_cell_hash;
 pub use listing::{FailedWrites, Groups};
+pub use rebase::keeps_newer_values;
 use serde::Serialize;
 
 /// One value that another device has changed.
@@ -45,7 +48,8 @@ pub struct ColumnConflict {
     /// What this device saw before its first edit. NULL if it saw no such row.
     pub base: Value,
     /// What [`Resolution::KeepMine`] stores, or NULL if that deletes the row. For a row that was
-    /// only read, it equals `base`.
+    /// only read, it equals `base`. It equals `theirs` if a later write of this device has assigned
+    /// the column again.
     pub mine: Value,
     /// The current value. NULL if the row does not exist.
     pub theirs: Value,
@@ -63,6 +67,9 @@ pub enum RowCause {
     Read,
     /// The refused statement changes it, and only the error says why that fails.
     Failed,
+    /// It does not conflict, but [`Resolution::KeepTheirs`] discards this change, because no row is
+    /// `Assigned`.
+    Discardable,
 }
 
 impl RowCause {
@@ -73,6 +80,7 @@ impl RowCause {
             Self::SideEffect => "side_effect",
             Self::Read => "read",
             Self::Failed => "failed",
+            Self::Discardable => "discardable",
         }
     }
 }
@@ -141,18 +149,13 @@ fn encode_row_key(table: &str, key: &[(String, Value)]) -> Vec<u8> {
     encode_value(&(table, key))
 }
 
-/// Queued writes store these hashes, so the function must never change.
-fn compute_cell_hash(table: &str, key: &[(String, Value)], column: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&encode_value(&(table, key, column)))
-}
-
 /// Which values a conflict ends with. The other changes of the same writes are kept.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Resolution {
     /// This device's values replace the current ones.
     KeepMine,
     /// The current values stay. If no row of the conflict is [`RowCause::Assigned`], the refused
-    /// writes are discarded, with the later edits of the same values.
+    /// writes are discarded, with the later edits of the same values. The conflict lists those changes.
     KeepTheirs,
     /// These values, by column name, replace the assigned ones. Other columns keep this device's.
     Values(Vec<(String, Value)>),

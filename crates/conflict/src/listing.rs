@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Digest, Lsn, Result, TransactionId,
-    script::{ConflictKind, RowChange, RowChangeKind},
+    script::{ConflictKind, RowChange},
 };
 use lazypage_replica::{FailedWrite, ReplicaState};
 
@@ -12,6 +12,7 @@ use super::{
     ConflictToken, RowCause, RowConflict, ScratchDatabase, WriteConflict,
     choice::Listing,
     database::{Scratch, quote_identifier},
+    discardable_rows::{describe_change, list_discardable_rows},
     edits::EditedRow,
     encode_value,
     rebase::{Rebase, RebasedWrite},
@@ -42,6 +43,7 @@ impl Listing {
         for row in self.conflict.rows.iter_mut().filter(|row| row.is_replaced) {
             (row.is_deleted_by_them, row.is_inserted_by_them) = (true, true);
         }
+        self.conflict.rows.append(&mut self.discardable_rows);
         self.conflict
     }
 
@@ -78,11 +80,11 @@ impl Groups {
 
 /// Merges the rows of successive writes. A cell keeps its first base and its last value.
 #[derive(Default)]
-struct MergedRows(BTreeMap<Vec<u8>, (usize, Vec<RowConflict>)>);
+pub(super) struct MergedRows(BTreeMap<Vec<u8>, (usize, Vec<RowConflict>)>);
 
 impl MergedRows {
     /// Adds the columns of `row` that are not listed yet. A cell is listed for its first cause.
-    fn add_row(&mut self, mut row: RowConflict) {
+    pub fn add_row(&mut self, mut row: RowConflict) {
         let order = self.0.len();
         let (_, listed_rows) = self.0.entry(row.encode_identity()).or_insert((order, Vec::new()));
         // It becomes a part of the listed row, which then has no values of theirs.
@@ -133,7 +135,7 @@ impl MergedRows {
         }
     }
 
-    fn into_rows(self) -> Vec<RowConflict> {
+    pub fn into_rows(self) -> Vec<RowConflict> {
         let mut ordered = Vec::new();
         for (order, rows) in self.0.into_values() {
             let first_cause = rows.iter().map(|row| row.cause).min();
@@ -147,21 +149,18 @@ impl MergedRows {
     }
 }
 
-/// Describes the rows that the refused statement of `write` changed on the device.
+/// Describes the rows that the refused statement of `write` changed on the device. If it changed
+/// none, describes those of all statements.
 fn describe_failed_rows(scratch: &mut Scratch, write: &FailedWrite) -> Result<Vec<RowConflict>> {
     let recording = Recording::load(scratch, write.id)?;
     let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
     let cause = cause.filter(|cause| cause.kind != ConflictKind::ReadTokenChanged);
-    let is_refused =
-        |it: &&RowChange| cause.is_none_or(|cause| cause.statement_index == it.statement_index);
+    let changes = || recording.iterate_changes().filter(|change| change.source.is_primary());
+    let index = cause.map(|cause| cause.statement_index);
+    let index = index.filter(|index| changes().any(|change| change.statement_index == *index));
+    let is_refused = |change: &&RowChange| index.is_none_or(|it| it == change.statement_index);
     let mut rows = MergedRows::default();
-    for change in recording.iterate_changes().filter(|it| it.source.is_primary()).filter(is_refused)
-    {
-        let mut row = RowConflict::new(&change.table, change.key.clone(), RowCause::Failed);
-        row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
-        change.columns.iter().for_each(|(name, old, new)| row.add_column(name, [old, new, old]));
-        rows.add_row(row);
-    }
+    changes().filter(is_refused).for_each(|it| rows.add_row(describe_change(it, RowCause::Failed)));
     Ok(rows.into_rows())
 }
 
@@ -228,7 +227,7 @@ fn describe_conflict(
     let ids: Vec<_> = writes.iter().map(|write| write.id).collect();
     let token = ConflictToken {
         refused_ids: writes.iter().filter(|it| it.error.is_some()).map(|it| it.id).collect(),
-        rows_digest: Digest::hash_bytes(&encode_value(&(&rows, digests))),
+        rows_digest: Digest::default(),
     };
     let error = first.error.clone().expect("a blocked write follows the one that blocks it");
     let conflict = WriteConflict {
@@ -238,7 +237,19 @@ fn describe_conflict(
         rows,
         blocked_ids: ids[1..].to_vec(),
     };
-    Ok(Listing { conflict, run_ids, differing_ids, restorable_keys, destroyed_cells, read_cells })
+    let mut listing = Listing {
+        conflict,
+        discardable_rows: Vec::new(),
+        run_ids,
+        differing_ids,
+        restorable_keys,
+        destroyed_cells,
+        read_cells,
+    };
+    listing.discardable_rows = list_discardable_rows(scratch, writes, &listing)?;
+    let listed = (&listing.conflict.rows, &listing.discardable_rows, digests);
+    listing.conflict.token.rows_digest = Digest::hash_bytes(&encode_value(&listed));
+    Ok(listing)
 }
 
 /// Rebases `writes` as one conflict, and describes it.
@@ -280,13 +291,14 @@ impl FailedWrites {
     }
 
     /// Returns the conflicts, in order. Two writes are in one conflict if one requires the other,
-    /// reads a row that the other changes, or differs in the same row.
+    /// reads a row that the other changes, differs in the same row, or assigns the same cell.
     pub fn list_conflicts(&self, database: &mut dyn ScratchDatabase) -> Result<Vec<WriteConflict>> {
         let (scratch, writes) = (&mut Scratch::new(database), &self.0);
         let mut groups = Groups::new(writes.len());
-        // The first write with each id or differing row, and the writes that edit each row by table.
+        // The first write with each id or differing row, and the writes that change each row by table.
         let (mut indexes, mut differing) = (BTreeMap::new(), BTreeMap::new());
-        let mut editors = BTreeMap::<String, BTreeMap<Vec<u8>, usize>>::new();
+        let mut assigners = BTreeMap::new();
+        let mut editors = BTreeMap::<String, BTreeMap<Vec<u8>, Vec<usize>>>::new();
         let mut rebase = Rebase::start(scratch, None)?;
         rebase.finds_pending_reads = writes.iter().filter(|it| it.error.is_some()).count() > 1;
         let mut rebased_writes = Vec::new();
@@ -301,19 +313,30 @@ impl FailedWrites {
                     .iter()
                     .map(|it| *differing.entry(it.encode_identity()).or_insert(index)),
             );
+            let cells = rebased.assigned_cells.iter();
+            related.extend(cells.map(|hash| *assigners.entry(*hash).or_insert(index)));
             for read in &rebased.pending_reads {
                 let tables = editors
-                    .iter()
+                    .iter_mut()
                     .filter(|(table, _)| read.table.is_empty() || **table == read.table);
                 for (_, rows) in tables {
+                    // These writes are in one set from now on, so the last one stands for all.
+                    let add_writes = |indexes: &mut Vec<usize>| {
+                        related.extend(indexes.iter());
+                        indexes.drain(..indexes.len() - 1);
+                    };
                     match read.key.is_empty() {
-                        true => related.extend(rows.values()),
-                        false => related.extend(rows.get(&read.encode_identity())),
+                        true => rows.values_mut().for_each(add_writes),
+                        false => {
+                            rows.get_mut(&read.encode_identity()).into_iter().for_each(add_writes)
+                        }
                     }
                 }
             }
-            for row in rebased.edited_rows.iter().map(|edited| &edited.row) {
-                editors.entry(row.table.clone()).or_default().insert(row.encode_identity(), index);
+            let edited_rows = rebased.edited_rows.iter().map(|edited| &edited.row);
+            for row in edited_rows.chain(&rebased.changed_rows) {
+                let rows = editors.entry(row.table.clone()).or_default();
+                rows.entry(row.encode_identity()).or_default().push(index);
             }
             related.into_iter().for_each(|other| groups.join_sets(index, other));
             rebased_writes.push(rebased);

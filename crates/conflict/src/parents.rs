@@ -112,8 +112,7 @@ impl ParentComparison<'_> {
                     differences.extend(is_different.then_some((row, is_listed)));
                 }
                 for (row, is_listed) in differences {
-                    let is_rejected =
-                        |choice: &Choice| !choice.accepts_parent(&row.table, &row.key);
+                    let is_rejected = |choice: &Choice| !choice.accepts_parent(&row);
                     if !is_listed || self.choice.is_some_and(is_rejected) {
                         parent.rows = old.filter(|_| is_single).and_then(|old| old.rows.clone());
                     }

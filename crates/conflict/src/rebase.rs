@@ -5,19 +5,23 @@ mod comparison;
 mod dependent_rows;
 mod discard;
 mod listed_keys;
+mod supersession;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, error,
-    script::{Script, Value, write_set::sort_keys},
+    script::{RowChange, Script, Value, write_set::sort_keys},
 };
 use lazypage_replica::{FailedWrite, Replacement, WriteMode, find_native_rowid};
 
 use dependent_rows::{build_dependent_rows_error, drop_effects};
 pub(super) use dependent_rows::{has_only_true_deletes, may_skip_triggers};
 use discard::is_discarded_value_changed;
+pub(super) use discard::{DiscardedCells, add_discarded_cells};
 use listed_keys::ListedKeys;
+pub use supersession::keeps_newer_values;
+use supersession::{Supersession, iterate_cell_hashes};
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
@@ -43,6 +47,10 @@ pub(super) struct RebasedWrite {
     pub rows: Vec<RowConflict>,
     /// Every row that it changes itself.
     pub edited_rows: Vec<EditedRow>,
+    /// With [`Rebase::finds_pending_reads`]: the key of every row that it or its triggers change.
+    pub changed_rows: Vec<RowConflict>,
+    /// The hashes of the cells that its stored recording assigns.
+    pub assigned_cells: Vec<u64>,
     /// The rows that it reads, and that the earlier writes of the rebase have changed.
     pub pending_reads: Vec<RowConflict>,
     /// The new digests that differ from the recorded ones. They also cover what `rows` abbreviates.
@@ -102,13 +110,24 @@ pub(super) struct Rebase<'a, 'b> {
     unused_rowids: BTreeSet<i64>,
     /// The keys that SQLite's own rule has assigned on the device, in the `strict` writes so far.
     assigned_rowids: BTreeSet<i64>,
-    /// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
-    discarded_cells: BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
+    discarded_cells: DiscardedCells,
+    supersession: Supersession,
 }
 
 /// Returns whether `error` leaves open what a write would do, because pages are missing.
 fn is_page_miss(error: &Error) -> bool {
     error.kind == ErrorKind::NotResident
+}
+
+/// Returns the refusal of a resolution after which `write` would fail with `cause`.
+pub(super) fn describe_futile_resolution(write: &FailedWrite, cause: &Error) -> Error {
+    let (id, cause) = (write.id, &cause.message);
+    let refusal = error!(
+        InvalidArgument,
+        "the resolved write {id} cannot run ({cause}): choose another resolution, or remove the cause \
+         and resolve it again, or force or discard it"
+    );
+    refusal.with_transaction_id(id)
 }
 
 impl<'a, 'b> Rebase<'a, 'b> {
@@ -130,22 +149,25 @@ impl<'a, 'b> Rebase<'a, 'b> {
             unused_rowids: BTreeSet::new(),
             assigned_rowids: BTreeSet::new(),
             discarded_cells,
+            supersession: Supersession::default(),
         })
     }
 
-    /// Returns the verified replacement of each of `writes` under `choice`.
+    /// Returns the verified replacement of each of `writes` under `choice`, and the ids of those that
+    /// have run.
     pub fn resolve_writes(
         scratch: &'a mut Scratch<'b>,
         choice: &'a Choice<'a>,
         writes: &'a [FailedWrite],
-    ) -> Result<Vec<Replacement>> {
+    ) -> Result<(Vec<Replacement>, BTreeSet<TransactionId>)> {
         let mut rebase = Self::start(scratch, Some(choice))?;
         let replacements = writes.iter().map(|write| Ok(rebase.rebase_write(write)?.replacement));
         let replacements = replacements.collect::<Result<_>>()?;
         if rebase.unapplied_ids.is_empty() {
             verify_chosen_values(rebase.scratch, choice, &rebase.renamed_keys)?;
         }
-        Ok(replacements)
+        let ids = writes.iter().map(|write| write.id);
+        Ok((replacements, ids.filter(|id| !rebase.unapplied_ids.contains(id)).collect()))
     }
 
     /// Runs `write` after the earlier ones of this rebase.
@@ -153,6 +175,12 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let mut rebased = RebasedWrite::default();
         self.refusals.add_write(write);
         let original = Recording::load(self.scratch, write.id)?;
+        self.supersession.begin_write(&original);
+        rebased.assigned_cells.extend(iterate_cell_hashes(&original));
+        let changes = original.iterate_changes().filter(|_| self.finds_pending_reads);
+        let describe_row =
+            |it: &RowChange| RowConflict::new(&it.table, it.key.clone(), RowCause::Read);
+        rebased.changed_rows.extend(changes.map(describe_row));
         let inserts = original.iterate_changes().filter(|change| has_assigned_key(change));
         self.assigned_rowids
             .extend(inserts.filter_map(|it| find_native_rowid(&original.script, it)));
@@ -161,10 +189,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
             if original.script.has_dependent_rows()
                 && choice.listing.conflict.rows.iter().any(|row| row.cause == RowCause::SideEffect)
             {
-                return Err(build_dependent_rows_error(write));
+                return Err(build_dependent_rows_error(write, false));
             }
             self.add_discarded_write(&original);
-            return Ok(RebasedWrite { replacement: Replacement::Nothing, ..rebased });
+            let replacement = Replacement::Nothing { existing_keys: Vec::new() };
+            return Ok(RebasedWrite { replacement, ..rebased });
         }
         if write.is_rebasable
             && write.required_ids.iter().all(|id| !self.unapplied_ids.contains(id))
@@ -193,7 +222,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
         {
             verify_row_identities(choice, write.id, &rebased.edited_rows)?;
         }
-        if !rebased.has_run {
+        if rebased.has_run {
+            self.supersession.end_write(write, &original);
+        } else {
             self.unapplied_ids.insert(write.id);
             if let (Some(choice), Replacement::Retry) = (self.choice, &rebased.replacement) {
                 verify_retry(choice, write.id, &original, write.mode == WriteMode::Script)?;
@@ -216,22 +247,25 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let script = &original.script;
         if write.is_unchecked() {
             // Its changes on the device do not bind it, so the choice edits those that it makes now.
-            let mut record = |mode| {
+            let record = |scratch: &mut Scratch, mode| {
                 let unguarded = Script { based_on: None, ..script.clone() };
-                let recorded = self.scratch.database.record_write(unguarded, mode)?;
+                let recorded = scratch.database.record_write(unguarded, mode)?;
                 Ok::<_, Error>(Recording::new(Script {
                     based_on: script.based_on.clone(),
                     ..recorded
                 }))
             };
-            let current = record(WriteMode::Script)?;
+            let current = record(self.scratch, WriteMode::Script)?;
+            self.exempt_relative_cells(write, &current)?;
             let translated = self.choice.and_then(|it| self.listed_keys.translate_choice(it));
             let is_edited = is_discarded_value_changed(&self.discarded_cells, &current)
+                || self.supersession.has_superseded_cell(write, &current)
                 || translated
                     .as_ref()
                     .or(self.choice)
                     .is_some_and(|it| it.may_be_overridden_by(&current));
-            let current = if is_edited { record(WriteMode::Checked) } else { Ok(current) };
+            let current =
+                if is_edited { record(self.scratch, WriteMode::Checked) } else { Ok(current) };
             // Its failure in `checked` mode does not show that the server would refuse it.
             let current = current.map_err(|error| match is_script_failure(&error) {
                 true => error!(NotResident, "{}", error.message),
@@ -244,6 +278,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             && !write.is_rewritten
             && script.write_set.details.unshown_cells.is_empty()
             && !is_discarded_value_changed(&self.discarded_cells, original)
+            && !self.supersession.has_superseded_cell(write, original)
         {
             self.scratch.database.record_write(script.clone(), write.mode)?;
             self.apply_last_write()?;
@@ -357,7 +392,9 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let is_unused = |(_, value): &(String, Value)| matches!(value, Value::Integer(it) if self.unused_rowids.contains(it));
         rebased.edited_rows.retain(|edited| !edited.row.key.iter().any(is_unused));
         self.listed_keys.assign_keys(&mut rebased.edited_rows);
+        self.mark_superseded_cells(write, &mut rebased.edited_rows);
         let Some(mut plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
+        self.drop_superseded_indirect_changes(write, original, &mut plan, rebased)?;
         let changes = original.iterate_changes().filter(|change| change.source.is_primary());
         let conditions = changes
             .map(|it| Ok((it.ordinal, self.scratch.format_key_condition(&it.table, &it.key)?)));
@@ -382,9 +419,13 @@ impl<'a, 'b> Rebase<'a, 'b> {
         if let Some(choice) = self.choice.filter(|choice| choice.is_last_differing_write(write)) {
             plan.added_statements = build_added_updates(self.scratch, choice)?;
         }
-        let keeps_dependent_rows = drop_effects(self.scratch, original, &mut plan)?;
-        let check_dependent_rows =
-            || keeps_dependent_rows.then_some(()).ok_or_else(|| build_dependent_rows_error(write));
+        let keeps_dependent_rows =
+            drop_effects(self.scratch, original, &mut plan)? || self.choice.is_none();
+        let has_superseded_cells = plan.has_superseded_cells();
+        let check_dependent_rows = || match keeps_dependent_rows {
+            true => Ok(()),
+            false => Err(build_dependent_rows_error(write, has_superseded_cells)),
+        };
         let translated = self.choice.and_then(|it| self.listed_keys.translate_choice(it));
         let mut planner = Planner::new(original, translated.as_ref().or(self.choice), plan);
         let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
@@ -400,7 +441,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();
         let error = match result.map_err(|error| planner.restore_first_failure(error)) {
             Ok(history) => {
-                if !matches!(rebased.replacement, Replacement::Nothing) {
+                if !matches!(rebased.replacement, Replacement::Nothing { .. }) {
                     check_dependent_rows()?;
                     self.apply_last_write()?;
                     // It gets a conflict of its own. The later writes are resolved on top of it.
@@ -446,18 +487,22 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let fails_by_pinning = !planner.original_runs.is_empty()
             && error.kind == ErrorKind::SqlError
             && write.error.is_some();
+        // A choice that changes values ends their conflict, even if the rest of the write then fails.
+        let is_futile = |choice: &Choice| {
+            choice.requeues_first_write(write)
+                && (assigned_count == 0 || *choice.resolution == Resolution::KeepMine)
+        };
+        if self.choice.is_some_and(is_futile) && !is_page_miss(&error) {
+            return Err(describe_futile_resolution(write, &error));
+        }
         if self.choice.is_none() || (assigned_count == 0 && has_expectations && !fails_by_pinning) {
             return Ok(());
         }
         // No change of the data would let the rewritten SQL run, so the original has to stay.
         let is_constraint = error.sqlite_code.is_some_and(|it| it & 0xFF == SQLITE_CONSTRAINT);
         if fails_by_pinning || (error.kind != ErrorKind::Conflict && !is_constraint) {
-            let (id, cause) = (write.id, &error.message);
-            let refusal = error!(
-                InvalidArgument,
-                "the resolved write {id} cannot run ({cause}): force or discard it"
-            );
-            return Err(if is_page_miss(&error) { error } else { refusal.with_transaction_id(id) });
+            let refusal = describe_futile_resolution(write, &error);
+            return Err(if is_page_miss(&error) { error } else { refusal });
         }
         check_dependent_rows()?;
         rebased.set_failure(planner.plan, original, error);

@@ -1,10 +1,12 @@
 //! Computes the writes that replace those of a conflict.
 
+use std::collections::BTreeSet;
+
 use lazypage_core::{
-    ErrorKind, Result, bail,
-    script::{Script, Value},
+    ErrorKind, Result, bail, error,
+    script::{ConflictKind, Script, Value},
 };
-use lazypage_replica::{Replacement, ResolvedWrites, WriteMode};
+use lazypage_replica::{FailedWrite, Replacement, ResolvedWrites, WriteMode};
 
 use super::{
     ColumnConflict, ConflictToken, FailedWrites, Resolution, RowCause, RowConflict,
@@ -13,7 +15,7 @@ use super::{
     database::{Scratch, is_script_failure},
     derived_values::{accepts_added_values, check_explicit_values},
     listing::list_conflict,
-    rebase::Rebase,
+    rebase::{Rebase, describe_futile_resolution},
 };
 
 impl Resolution {
@@ -60,14 +62,6 @@ impl Resolution {
                 }
             }
             Self::PerRow(resolutions) => {
-                let (count, row_count) = (resolutions.len(), rows.len());
-                if count != row_count || resolutions.iter().any(|it| matches!(it, Self::PerRow(_)))
-                {
-                    bail!(
-                        InvalidArgument,
-                        "expected one resolution for each of {row_count} rows, found {count} or a nested list"
-                    );
-                }
                 // Without an assigned row, keeping theirs for a read means to give up the writes.
                 let mut choices = resolutions.iter().zip(rows);
                 if assigned_rows.count() == 0
@@ -115,6 +109,44 @@ impl Resolution {
     }
 }
 
+/// Fails if the servers would refuse `replacement` as they have refused `write`, which is the first
+/// one of its conflict. The rebase has checked the causes that a run of a rebasable write shows.
+fn check_refusal_can_end(
+    scratch: &mut Scratch,
+    write: &FailedWrite,
+    replacement: &Replacement,
+) -> Result<()> {
+    use ErrorKind::*;
+    let is_discarded = matches!(replacement, Replacement::Nothing { .. });
+    let Some(error) = write.error.as_ref().filter(|_| !is_discarded) else { return Ok(()) };
+    let is_unchanged = matches!(replacement, Replacement::Retry);
+    // The device cannot tell whether a limit or a permission has changed, so it tries once.
+    let is_repeated = is_unchanged
+        && write.is_retry
+        && matches!(error.kind, LimitExceeded | PermissionDenied | InvalidArgument | Unsupported);
+    if is_repeated || error.kind == SchemaOutdated {
+        let (id, cause) = (write.id, &error.message);
+        let refusal = error!(
+            InvalidArgument,
+            "no resolution lets write {id} commit ({cause}): remove the cause and retry it, or discard it"
+        );
+        return Err(refusal.with_transaction_id(id));
+    }
+    let is_collision = write.get_conflict().is_some_and(|it| it.kind == ConflictKind::RowidTaken);
+    if is_unchanged && !write.is_rebasable && (write.mode == WriteMode::Script || is_collision) {
+        scratch.database.discard_writes()?;
+        let script = scratch.database.load_script(write.id)?;
+        match scratch.database.record_write(script, write.mode) {
+            Err(cause) if is_script_failure(&cause) => {
+                return Err(describe_futile_resolution(write, &cause));
+            }
+            Err(cause) if cause.kind != NotResident => return Err(cause),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 impl FailedWrites {
     /// Applies `resolution` to the writes of the conflict `token`, on `database`. It fails with
     /// `Conflict` unless their rows are still those that the token was listed with. With
@@ -132,7 +164,7 @@ impl FailedWrites {
             let id = token.get_transaction_id();
             bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
         }
-        let mut is_derived = false;
+        let (resolution, mut is_derived) = (&resolution.remove_discardable_rows(listing)?, false);
         for &id in &listing.differing_ids {
             if let Some(derivation) = scratch.database.load_script(id)?.derivation {
                 check_explicit_values(&derivation, &listing.conflict.rows, resolution)?;
@@ -167,10 +199,12 @@ impl FailedWrites {
                 first.id
             );
         }
-        let replacements = Rebase::resolve_writes(scratch, &choice, &self.0)?;
+        let (replacements, run_ids) = Rebase::resolve_writes(scratch, &choice, &self.0)?;
+        check_refusal_can_end(scratch, first, &replacements[0])?;
         Ok(ResolvedWrites {
             writes: self.0,
             replacements,
+            run_ids,
             keeps_mine: *resolution == Resolution::KeepMine,
             is_renumbered: false,
         })
@@ -202,6 +236,12 @@ impl FailedWrites {
                 Err(error) => Replacement::Failure(Box::new(script), error),
             });
         }
-        Ok(ResolvedWrites { writes: self.0, replacements, keeps_mine: false, is_renumbered: true })
+        Ok(ResolvedWrites {
+            writes: self.0,
+            replacements,
+            run_ids: BTreeSet::new(),
+            keeps_mine: false,
+            is_renumbered: true,
+        })
     }
 }

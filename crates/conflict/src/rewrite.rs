@@ -45,6 +45,8 @@ struct PlannedRow {
     /// Its `exists` and `theirs` follow the changes that have been resolved so far.
     edited: EditedRow,
     conflicting_names: BTreeSet<String>,
+    /// The current value of each of [`EditedRow::superseded_names`].
+    superseded_values: BTreeMap<String, Value>,
     resolution: Resolution,
 }
 
@@ -58,6 +60,8 @@ pub(super) struct Plan {
     /// What is left out, because it destroys a row or value that is to stay.
     pub dropped_changes: BTreeSet<u32>,
     pub dropped_cells: BTreeSet<(u32, String)>,
+    /// The dropped statements whose cells are all superseded.
+    pub superseded_statements: BTreeSet<usize>,
     /// By statement, and by [`Rewriting::ordinals`]: the ids that differ from the default.
     pub rowids: BTreeMap<(usize, Option<u32>), Rowids>,
     /// The assigned rowids that a later statement or write may name.
@@ -153,12 +157,20 @@ impl Plan {
     pub fn add_row(&mut self, edited: &EditedRow, conflict: &RowConflict, resolution: &Resolution) {
         self.row_indexes.extend(edited.ordinals.iter().map(|it| (*it, self.rows.len())));
         let conflicting_names = conflict.columns.iter().map(|it| it.name.clone()).collect();
+        let columns = edited.row.columns.iter();
+        let superseded = columns.filter(|column| edited.superseded_names.contains(&column.name));
+        let superseded_values = superseded.map(|it| (it.name.clone(), it.theirs.clone())).collect();
+        let resolution = if edited.is_superseded { &Resolution::KeepTheirs } else { resolution };
         let (edited, resolution) = (edited.clone(), resolution.clone());
-        self.rows.push(PlannedRow { edited, conflicting_names, resolution });
+        self.rows.push(PlannedRow { edited, conflicting_names, superseded_values, resolution });
     }
 
     pub fn has_rows(&self) -> bool {
         !self.rows.is_empty() || !self.forms.is_empty()
+    }
+
+    pub fn has_superseded_cells(&self) -> bool {
+        self.rows.iter().any(|row| !row.superseded_values.is_empty())
     }
 
     /// Returns whether it has neither a conflicting row nor an omitted change.
@@ -181,8 +193,12 @@ impl Plan {
             return Some(change)
                 .filter(|it| it.kind != RowChangeKind::Update || !it.columns.is_empty());
         };
-        let PlannedRow { edited: EditedRow { row, exists, .. }, conflicting_names, resolution } =
-            planned;
+        let PlannedRow {
+            edited: EditedRow { row, exists, .. },
+            conflicting_names,
+            superseded_values,
+            resolution,
+        } = planned;
         let keeps_theirs = *resolution == Resolution::KeepTheirs;
         if let (Resolution::Values(values), false) =
             (resolution, change.kind == RowChangeKind::Delete)
@@ -194,6 +210,10 @@ impl Plan {
             }
         }
         if !*exists {
+            // The insert of a REPLACE stores the superseded columns with their current values.
+            for (name, _, new) in &mut change.columns {
+                superseded_values.get(name).inspect(|value| new.clone_from(value));
+            }
             *exists = change.kind == RowChangeKind::Insert && !keeps_theirs;
             return exists.then_some(change);
         }
@@ -206,12 +226,13 @@ impl Plan {
             }
             *exists = false;
         }
+        let is_delete = change.kind == RowChangeKind::Delete;
         change.columns.retain_mut(|(name, old, new)| {
             let Some(column) = row.columns.iter_mut().find(|it| it.name == *name) else {
                 return true;
             };
             let is_kept = match conflicting_names.contains(name) {
-                true => !keeps_theirs,
+                true => !keeps_theirs && (is_delete || !superseded_values.contains_key(name)),
                 false => !is_insert || *new != column.theirs,
             };
             if is_kept {
@@ -222,10 +243,14 @@ impl Plan {
         (change.kind == RowChangeKind::Delete || !change.columns.is_empty()).then_some(change)
     }
 
-    /// Returns the resolution of the row of `change`, unless that has no conflict or keeps mine.
+    /// Returns the resolution of the row of `change`, unless that has no conflict or keeps mine. A
+    /// superseded cell keeps theirs.
     pub fn find_override(&self, change: &RowChange) -> Option<&Resolution> {
         let row = &self.rows[*self.row_indexes.get(&change.ordinal)?];
-        Some(&row.resolution).filter(|it| **it != Resolution::KeepMine)
+        let is_superseded =
+            change.columns.iter().any(|it| row.superseded_values.contains_key(&it.0));
+        let omission = is_superseded.then_some(&Resolution::KeepTheirs);
+        Some(&row.resolution).filter(|it| **it != Resolution::KeepMine).or(omission)
     }
 
     fn is_conflicting(&self, change: &RowChange) -> bool {
@@ -369,7 +394,8 @@ impl Plan {
         let (mut statements, mut has_write) = (Vec::<Rewriting>::new(), false);
         let mut is_rewritten = false;
         for (index, recorded) in original.statements.iter().enumerate() {
-            let is_conflicting = recorded.changes.iter().any(|it| self.is_conflicting(it));
+            let is_conflicting = recorded.changes.iter().any(|it| self.is_conflicting(it))
+                || self.superseded_statements.contains(&index);
             let (form, mut parts) = self.rewrite_statement(original, index, is_conflicting);
             let changes = parts.iter().flat_map(|part| &part.changes);
             for change in changes.clone().filter(|it| it.source != ChangeSource::Statement) {

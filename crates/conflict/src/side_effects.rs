@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use lazypage_core::{
     Result,
     format::legacy::Layout,
-    script::{RowChangeKind, Statement, TableExpectation, Value},
+    script::{ChangeSource, RowChange, RowChangeKind, Statement, TableExpectation, Value},
 };
 
 use super::{
@@ -36,11 +36,13 @@ pub(super) struct Differences {
     pub unlisted_table: Option<String>,
     /// Whether it changes other rows than on the device, or inserts other values.
     pub has_other_rows: bool,
+    /// The tables of the indexes that follow its other changes, and are not compared.
+    pub derived_tables: Vec<String>,
     /// Its changes on the device, and now.
     pub transitions: [Transitions; 2],
 }
 
-fn is_same_increment(values: [Option<&Value>; 4]) -> bool {
+pub(super) fn is_same_increment(values: [Option<&Value>; 4]) -> bool {
     let numbers = values.map(|value| match value? {
         Value::Integer(integer) => Some(*integer as f64),
         Value::Real(real) => Some(*real),
@@ -168,6 +170,19 @@ fn has_same_rows([old, new]: [&[&Transition]; 2], is_native: bool) -> bool {
         && compared_old.zip(compared_new).all(is_same_row)
 }
 
+/// Returns the tables of the full-text indexes with external content, if the triggers of `run` only
+/// keep those in step with its changes of ordinary rows.
+fn list_derived_tables(scratch: &mut Scratch, run: &StatementRun) -> Result<Vec<String>> {
+    let tables = Vec::from_iter(iterate_row_tables(std::slice::from_ref(run.old)));
+    let is_ordinary = |change: &RowChange| change.source != ChangeSource::VirtualTable;
+    let has_trigger = tables.len() > 1 || run.new.iter().any(|it| iterate_tables(it).count() > 1);
+    let primary = || run.old_changes.iterate_primary();
+    match has_trigger && primary().next().is_some() && primary().all(is_ordinary) {
+        true => scratch.database.list_external_index_tables(),
+        false => Ok(Vec::new()),
+    }
+}
+
 /// Compares the recorded changes of `run` with those of the statements that replace it. The
 /// recorded old values of `unshown_cells` count as unknown.
 pub(super) fn compare_changes(
@@ -212,9 +227,13 @@ pub(super) fn compare_changes(
             || (run.old_changes.record.has_primary_changes && run.old_changes.is_direct()),
         unshown_cells,
     };
+    let derived_tables = list_derived_tables(scratch, run)?;
     let mut differences = Differences::default();
     let tables = statements.iter().flat_map(|it| iterate_row_tables(it)).map(|it| &it.table);
     for table in tables.chain(old.values().map(|it| &it.table)).collect::<BTreeSet<_>>() {
+        if derived_tables.contains(table) {
+            continue;
+        }
         let [old_digests, new_digests] = statements.map(|statements| {
             let tables = iterate_row_tables(statements).filter(|it| it.table == *table);
             tables.fold([0_u64; 2], |[digest, row_digest], it| {
@@ -265,7 +284,7 @@ pub(super) fn compare_changes(
         }
     }
     compare_schema_changes(scratch, run, &mut differences)?;
-    Ok(Differences { transitions: [old, new], ..differences })
+    Ok(Differences { transitions: [old, new], derived_tables, ..differences })
 }
 
 fn compare_schema_changes(

@@ -224,11 +224,15 @@ pub(super) fn verify_row_identities(
     id: TransactionId,
     rows: &[EditedRow],
 ) -> Result<()> {
-    for EditedRow { row, exists, .. } in rows.iter().filter(|edited| edited.may_be_renumbered) {
+    let rows = rows.iter().filter(|edited| edited.may_be_renumbered && !edited.is_superseded);
+    for EditedRow { row, exists, superseded_names, .. } in rows {
         let RowConflict { table, key, columns, is_deleted_by_me, .. } = row;
         let is_left_out = match !exists || *is_deleted_by_me {
             true => choice.is_discard() || choice.keeps_theirs(table, key),
-            false => columns.iter().all(|column| choice.protects_cell(table, key, &column.name)),
+            false => columns.iter().all(|column| {
+                superseded_names.contains(&column.name)
+                    || choice.protects_cell(table, key, &column.name)
+            }),
         };
         if !is_left_out {
             let error = error!(

@@ -250,6 +250,7 @@ impl Entries {
         let mut new_sequences = BTreeMap::new();
         for sequence in sequences {
             let Some(mut entry) = self.entries.get(&sequence).cloned() else { continue };
+            entry.first_sequence = entry.get_first_sequence();
             entry.sequence = self.get_next_sequence();
             entry.requirements =
                 entry.requirements.renumber_sequences(entry.sequence, &new_sequences);

@@ -132,6 +132,11 @@ pub struct OutboxEntry {
     pub(crate) origin: WriteOrigin,
     pub(crate) footprint: Footprint,
     pub(crate) stored_script: Option<StoredScript>,
+    /// Its `sequence` before a retry first moved it, or 0.
+    pub(crate) first_sequence: u64,
+    /// The `sequence` that its last resolution gave it, or 0. That resolution has taken the writes
+    /// before it into account.
+    pub(crate) resolved_sequence: u64,
     /// The script of an entry that is not stored yet.
     #[serde(skip)]
     pub(crate) new_script: Option<Arc<Script>>,
@@ -187,6 +192,8 @@ impl OutboxEntry {
             origin: WriteOrigin::default(),
             footprint: Footprint::default(),
             stored_script: None,
+            first_sequence: 0,
+            resolved_sequence: 0,
             new_script: None,
             successor_token: None,
             source_script: None,
@@ -216,6 +223,11 @@ impl OutboxEntry {
     /// Returns the transaction id.
     pub fn get_id(&self) -> TransactionId {
         self.reference.id
+    }
+
+    /// Returns its position in the order in which the application has submitted the writes.
+    pub(crate) fn get_first_sequence(&self) -> u64 {
+        if self.first_sequence == 0 { self.sequence } else { self.first_sequence }
     }
 
     /// Returns whether no outcome is known yet.

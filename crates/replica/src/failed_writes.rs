@@ -11,7 +11,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    EntryState, OutboxEntry, ReplicaState, WriteMode,
+    EntryState, NewerAssignments, OutboxEntry, ReplicaState, WriteMode,
     entry::is_rowid_collision,
     retry::{collect_integers, find_value_integers, may_read_table},
     row_origins::find_view_lsn,
@@ -35,6 +35,8 @@ pub struct FailedWrite {
     pub is_rebasable: bool,
     /// See [`OutboxEntry::is_rewritten`].
     pub is_rewritten: bool,
+    /// See [`OutboxEntry::is_retry`].
+    pub is_retry: bool,
     /// Whether release 0.1.0 has queued it, and so has recorded no rows.
     pub is_converted: bool,
     /// Whether it has pages without a recording, which no later snapshot accepts.
@@ -49,6 +51,10 @@ pub struct FailedWrite {
     pub named_rowids: BTreeSet<i64>,
     /// The tables in which it or a later unapplied write updates or deletes a row. `None` stands for all.
     pub edited_tables: Option<BTreeSet<String>>,
+    /// Its position in the order in which the application has submitted the writes.
+    pub first_sequence: u64,
+    /// What later writes of the device have assigned, apart from the failed ones.
+    pub newer_assignments: NewerAssignments,
 }
 
 impl FailedWrite {
@@ -132,6 +138,28 @@ impl ReplicaState {
         entries.extend(refused_ids.iter().filter_map(|&id| self.find_entry(id)));
         entries.sort_unstable_by_key(|entry| entry.sequence);
         entries.dedup_by_key(|entry| entry.sequence);
+        self.describe_failed_entries(entries, refused_ids)
+    }
+
+    /// Returns the failed write `id`, if it is a `script` write whose retry may replace a newer value.
+    /// Only its run on the device can then rule that out.
+    pub fn find_possibly_superseded_write(&self, id: TransactionId) -> Result<Option<FailedWrite>> {
+        let entry = self.get_entry(id)?;
+        if entry.mode != WriteMode::Script
+            || entry.get_error().is_none()
+            || self.check_not_superseded(id, &self.collect_assignments()?).is_ok()
+        {
+            return Ok(None);
+        }
+        Ok(self.describe_failed_entries(vec![entry], &[id])?.pop())
+    }
+
+    /// Describes the ascending `entries`, which are `refused_ids` and some of their dependents.
+    fn describe_failed_entries(
+        &self,
+        entries: Vec<&OutboxEntry>,
+        refused_ids: &[TransactionId],
+    ) -> Result<Vec<FailedWrite>> {
         let mut all_entries = self.collect_dependents(refused_ids, |_| true);
         all_entries.extend(&entries);
         all_entries.sort_unstable_by_key(|entry| entry.sequence);
@@ -145,6 +173,10 @@ impl ReplicaState {
             );
         }
         let mut edited_tables = self.list_edited_tables(&entries);
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let assignments = self.collect_assignments()?;
         let describe = |entry: &OutboxEntry| {
             let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
             let is_unchecked = entry.mode == WriteMode::Script && error.is_none();
@@ -175,6 +207,7 @@ impl ReplicaState {
                     && entry.void_rowid.is_none()
                     && !error.is_some_and(is_rowid_collision),
                 is_rewritten: entry.is_rewritten,
+                is_retry: entry.is_retry,
                 is_converted: entry.is_converted,
                 is_raw: entry.pages.is_some() && !entry.is_recorded,
                 view_lsn,
@@ -182,6 +215,8 @@ impl ReplicaState {
                 refusal_lsn,
                 named_rowids,
                 edited_tables: edited_tables.remove(&entry.sequence),
+                first_sequence: entry.get_first_sequence(),
+                newer_assignments: NewerAssignments::new(&assignments, entry),
             })
         };
         entries.into_iter().map(describe).collect()

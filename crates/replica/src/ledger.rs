@@ -23,6 +23,7 @@ use lazypage_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    assignments::Assignments,
     cache::VolumeIdentity,
     entries::Entries,
     entry::{EntryState, OutboxEntry},
@@ -74,6 +75,8 @@ pub(crate) struct Content {
     pub restored_id: Option<VolumeId>,
     /// The last LSN of a restored volume that lacks commits which the replica has seen, until the reset.
     pub restored_lsn: Option<Lsn>,
+    /// What the applied writes have assigned since a write that is still in the outbox has failed.
+    pub assignments: Assignments,
     /// The replica was reset, and no report has told the application.
     pub has_unreported_reset: bool,
 }
@@ -120,6 +123,8 @@ pub(crate) enum Change {
     CommitsLost {
         last_lsn: Lsn,
     },
+    CellsAssigned(Box<Assignments>),
+    AssignmentsCleared,
     /// Sets [`Content::has_unreported_reset`].
     ResetReportDue(bool),
 }
@@ -152,6 +157,11 @@ impl Content {
                     }
                 }
             }
+            Change::CellsAssigned(added) => {
+                let failed = self.entries.iterate_entries().filter(|entry| !entry.is_live());
+                self.assignments.add_assignments(*added, failed);
+            }
+            Change::AssignmentsCleared => self.assignments = Assignments::default(),
             Change::VolumeRestored(id) => self.bind_restored_volume(id),
             Change::CommitsLost { last_lsn } => self.restored_lsn = Some(last_lsn),
             Change::LeaseRequested(lease_id) => {
@@ -373,8 +383,12 @@ impl Ledger {
             return;
         }
         let others = (&self.pins, &self.token_successors, &self.recent_outcomes, &self.void_rows);
-        let other_bytes =
-            lazypage_core::count_message_bytes(&(others, &self.void_values, &self.recording_base));
+        let other_bytes = lazypage_core::count_message_bytes(&(
+            others,
+            &self.void_values,
+            &self.recording_base,
+            &self.assignments,
+        ));
         if length / 4 > self.entries.get_index().memory_bytes + other_bytes as u64 {
             // After a failure, the next change writes a checkpoint.
             let _ = self.journal.write_checkpoint(&self.content);

@@ -6,6 +6,7 @@
 //! in a browser and in a simulation. Applications use `lazypage-client` instead.
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod assignments;
 mod backoff;
 mod cache;
 mod claims;
@@ -48,6 +49,7 @@ mod void_values;
 mod window;
 mod working_set;
 
+pub use assignments::{NewerAssignments, compute_cell_hash, iterate_assigned_cells};
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;

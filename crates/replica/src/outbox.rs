@@ -406,7 +406,7 @@ impl ReplicaState {
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
         // If a script cannot be read, the entry stays, and so do the writes that it blocks.
         let Ok(mut changes) =
-            self.withdraw_resolved_dependents(id).and_then(|()| self.void_rowids_of(id))
+            self.withdraw_resolved_dependents(id).and_then(|()| self.void_rowids_of(id, &[]))
         else {
             return;
         };
@@ -419,6 +419,15 @@ impl ReplicaState {
 
     /// Removes an entry that waits for the application, or cancels one that has not been sent.
     pub fn discard_entry(&mut self, id: TransactionId) -> Result<()> {
+        self.discard_omitted_entry(id, &[])
+    }
+
+    /// Like [`Self::discard_entry`]. Its dependents may still name `existing_keys`, which other rows have.
+    pub(crate) fn discard_omitted_entry(
+        &mut self,
+        id: TransactionId,
+        existing_keys: &[u64],
+    ) -> Result<()> {
         let entry = self.get_entry(id)?;
         if entry.is_sent && entry.is_live() {
             bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
@@ -436,7 +445,7 @@ impl ReplicaState {
             .then(|| Change::RowsVoided(id, entry.shown_rows.clone()));
         self.require_in_provisional_dependents(id, true);
         self.withdraw_resolved_dependents(id)?;
-        let mut changes = self.void_rowids_of(id)?;
+        let mut changes = self.void_rowids_of(id, existing_keys)?;
         changes.extend(void_rows);
         changes.push(change);
         self.ledger.commit_changes(changes)?;

@@ -108,6 +108,7 @@ impl ReplicaState {
         let mut stored_rows = rows.clone();
         stored_rows.bound_for_storage();
         let stored_rows = applied.rows.insert(Arc::new(stored_rows)).clone();
+        self.store_assignments(&applied);
         self.block_users_of_void_rows(&applied);
         let is_repetition =
             applied.reference.is_supplied && applied.get_applied_lsn() <= self.get_lsn();

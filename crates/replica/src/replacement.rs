@@ -1,6 +1,6 @@
 //! Replaces the writes of a resolved conflict in the outbox.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, Result, TransactionId, bail,
@@ -23,7 +23,10 @@ pub enum Replacement {
     /// A script with the resolved values that cannot run. It is cancelled, and so listed again.
     Failure(Box<Script>, Error),
     /// The write is discarded.
-    Nothing,
+    Nothing {
+        /// The dependency keys of its inserts that were left out because their rows exist.
+        existing_keys: Vec<u64>,
+    },
 }
 
 /// The replacements of the writes of one conflict. [`ReplicaState::apply_resolution`] queues them.
@@ -32,6 +35,8 @@ pub struct ResolvedWrites {
     pub writes: Vec<FailedWrite>,
     /// One for each of `writes`.
     pub replacements: Vec<Replacement>,
+    /// The writes that have run on the device without replacing a value of a newer write.
+    pub run_ids: BTreeSet<TransactionId>,
     /// Whether the resolution keeps all values of this device.
     pub keeps_mine: bool,
     /// Whether the caller has supplied the scripts.
@@ -45,15 +50,19 @@ impl ReplicaState {
     }
 
     fn replace_writes(&mut self, resolved: ResolvedWrites) -> Result<()> {
-        let ResolvedWrites { writes, replacements, keeps_mine, is_renumbered } = resolved;
+        let ResolvedWrites { writes, replacements, run_ids, keeps_mine, is_renumbered } = resolved;
         let ids = Vec::from_iter(writes.iter().map(|write| write.id));
         let is_failed = |entry: &OutboxEntry| entry.get_error().is_some() || entry.is_blocked();
         if let Some(id) = ids.iter().find(|&&id| !self.find_entry(id).is_some_and(is_failed)) {
             bail!(Conflict, "write {id} has another state now: list the conflicts again");
         }
+        let assignments = self.collect_assignments()?;
+        let select_assignments = |id| (!run_ids.contains(&id)).then_some(&assignments);
         // A write that cannot be retried leaves the outbox as it is.
         if matches!(replacements[0], Replacement::Retry) {
             self.check_retry(ids[0])?;
+            select_assignments(ids[0])
+                .map_or(Ok(()), |it| self.check_not_superseded(ids[0], it))?;
         }
         self.move_entries_to_end(&ids);
         let mut discarded_rows = Vec::<InsertedRows>::new();
@@ -72,15 +81,15 @@ impl ReplicaState {
                 Replacement::Failure(script, error) if !is_void(&script) => {
                     (script, WriteMode::Checked, EntryState::Cancelling(error))
                 }
-                Replacement::Nothing => {
-                    discarded_rows.extend(
-                        self.load_script_skeleton(entry)?.as_ref().map(InsertedRows::from_script),
-                    );
-                    self.discard_with_retry(id)?;
+                Replacement::Nothing { existing_keys } => {
+                    let script = self.load_script_skeleton(entry)?;
+                    let rows = script.as_ref().map(InsertedRows::from_script);
+                    discarded_rows.extend(rows.map(|rows| rows.without_keys(&existing_keys)));
+                    self.discard_with_retry(id, &existing_keys)?;
                     continue;
                 }
                 _ => {
-                    self.release_entry(id)?;
+                    self.release_entry(id, select_assignments(id))?;
                     continue;
                 }
             };
@@ -94,11 +103,11 @@ impl ReplicaState {
 
     /// Discards `id`. The next sync cancels the id under which another copy of the replica would send
     /// its own resolution.
-    fn discard_with_retry(&mut self, id: TransactionId) -> Result<()> {
+    fn discard_with_retry(&mut self, id: TransactionId, existing_keys: &[u64]) -> Result<()> {
         let (entry, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
         let mut cancellation = OutboxEntry::new(reference, entry.digest, WriteMode::Script);
         cancellation.origin = entry.derive_retry_origin(reference.id);
-        self.discard_entry(id)?;
+        self.discard_omitted_entry(id, existing_keys)?;
         if self.find_entry(reference.id).is_some() {
             return Ok(());
         }
@@ -149,6 +158,7 @@ impl ReplicaState {
         let mut entry = OutboxEntry::new(reference, digest, mode);
         (entry.is_recorded, entry.state) = (state == EntryState::Queued, state);
         (entry.is_rewritten, entry.is_background) = (!entry.is_recorded, previous.is_background);
+        entry.resolved_sequence = previous.sequence;
         // A write from another volume keeps its stricter check.
         if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
             script.reuse_check = ReuseCheck::Always;

@@ -22,7 +22,10 @@ pub(crate) use void_rowids::{
     InsertedRows, VoidRowid, collect_integers, collect_stated_integers, may_read_table,
 };
 
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, WriteMode, assignments::Assignments, derive_retry_id,
+    ledger::Change,
+};
 
 impl OutboxEntry {
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
@@ -139,6 +142,7 @@ impl ReplicaState {
             false => |required| required.state != EntryState::Discarding,
         };
         self.inherit_requirements(&mut replacement, previous, is_kept);
+        replacement.first_sequence = previous.get_first_sequence();
         replacement.origin = previous.derive_retry_origin(new_id);
         replacement.is_opaque |= replacement.origin.is_retried_elsewhere;
         // The force of an unknown write accepts that it is applied twice, so its age does not count.
@@ -154,7 +158,7 @@ impl ReplicaState {
         if namesake.is_some_and(OutboxEntry::is_queued) {
             bail!(InvalidArgument, "the retry {new_id} of write {id} is already queued");
         }
-        let mut changes = if new_id == id { Vec::new() } else { self.void_rowids_of(new_id)? };
+        let mut changes = if new_id == id { Vec::new() } else { self.void_rowids_of(new_id, &[])? };
         changes.push(Change::EntryRemoved(id));
         replacement.is_retry = true;
         replacement.is_sent = namesake.is_some_and(|entry| entry.is_sent);
@@ -185,28 +189,52 @@ impl ReplicaState {
     /// The entries that it blocked follow it, unless `is_forced`: a forced write may do something
     /// else than what they were built on.
     pub fn retry_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
+        if !is_forced && self.get_entry(id)?.get_error().is_some() {
+            self.check_not_superseded(id, &self.collect_assignments()?)?;
+        }
+        self.retry_verified_entry(id, is_forced)
+    }
+
+    /// Like [`Self::retry_entry`], for an entry that is known not to replace a newer value.
+    pub fn retry_verified_entry(
+        &mut self,
+        id: TransactionId,
+        is_forced: bool,
+    ) -> Result<TransactionId> {
         if self.get_entry(id)?.get_error().is_none() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
         let blocked_ids = if is_forced { Vec::new() } else { self.list_blocked_ids(id) };
+        let assignments =
+            if blocked_ids.is_empty() { Arc::default() } else { self.collect_assignments()? };
         self.commit_atomically(|state| {
             if is_forced {
                 state.withdraw_resolved_dependents(id)?;
             }
             let retry_id = state.requeue_entry(id, is_forced)?;
-            blocked_ids.into_iter().try_for_each(|id| state.release_entry(id))?;
+            blocked_ids
+                .into_iter()
+                .try_for_each(|id| state.release_entry(id, Some(&assignments)))?;
             Ok(retry_id)
         })
     }
 
     /// Fails if the failed entry `id` can only be forced or discarded.
     pub(crate) fn check_retry(&self, id: TransactionId) -> Result<()> {
-        self.build_retry(id, false).map(drop)
+        let EntryState::Cancelling(cause) = self.build_retry(id, false)?.state else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorKind::InvalidArgument, cause.message).with_transaction_id(id))
     }
 
     /// Queues the moved entry `id` again with its expectations, unless it can only be forced or is
-    /// still blocked.
-    pub(crate) fn release_entry(&mut self, id: TransactionId) -> Result<()> {
+    /// still blocked. It also stays if it can replace one of `assignments`. `None` means that a
+    /// resolution has run it, and has ruled that out.
+    pub(crate) fn release_entry(
+        &mut self,
+        id: TransactionId,
+        assignments: Option<&Arc<Assignments>>,
+    ) -> Result<()> {
         let is_obstacle = |required: &OutboxEntry| {
             !required.is_live() && required.state != EntryState::Discarding
         };
@@ -216,7 +244,11 @@ impl ReplicaState {
         if !self.find_entry(id).is_some_and(is_releasable) {
             return Ok(());
         }
-        match self.build_retry(id, false).and_then(|retry| self.replace_entry(id, retry, false)) {
+        let retry = self.build_retry(id, false).and_then(|retry| match assignments {
+            Some(assignments) => self.check_not_superseded(id, assignments).map(|()| retry),
+            None => Ok(OutboxEntry { resolved_sequence: retry.sequence, ..retry }),
+        });
+        match retry.and_then(|retry| self.replace_entry(id, retry, false)) {
             Err(error) if error.kind != ErrorKind::InvalidArgument => Err(error),
             _ => Ok(()),
         }

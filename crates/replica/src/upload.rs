@@ -174,10 +174,8 @@ impl ReplicaState {
             }
             batch.push(entry);
         }
-        if batch
-            .iter()
-            .any(|it| it.needs_shown_rows() && it.sequence > status.unrecordable_sequence)
-        {
+        let mut recordable = batch.iter().filter(|it| it.sequence > status.unrecordable_sequence);
+        if recordable.any(|entry| entry.needs_shown_rows() || self.needs_assigned_cells(entry)) {
             return UploadStep::Record;
         }
         // Later writes in flight wait for this batch on the server.

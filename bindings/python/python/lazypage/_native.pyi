@@ -410,7 +410,7 @@ class WriteConflict:
 class RowConflict:
     table: str
     key: dict[str, Any]
-    cause: Literal["assigned", "side_effect", "read", "failed"]
+    cause: Literal["assigned", "side_effect", "read", "failed", "discardable"]
     is_deleted_by_me: bool
     is_deleted_by_them: bool
     is_inserted_by_them: bool

@@ -174,7 +174,7 @@ pub fn format_conflicts(conflicts: &[WriteConflict]) -> String {
     let mut add_line = |label: &str, text: String| lines.push(vec![label.to_owned(), text]);
     for conflict in conflicts {
         add_line("conflict", conflict.transaction_id.to_string());
-        if conflict.rows.iter().all(|row| row.cause == RowCause::Failed) {
+        if conflict.rows.iter().all(|row| row.cause >= RowCause::Failed) {
             add_line("  error", conflict.error.to_string());
         }
         for row in &conflict.rows {

@@ -1,11 +1,13 @@
 //! Conflicts by row and column, and their resolution.
 
+mod discards;
 mod results;
 mod rows;
+mod superseded;
 
 use lazypage_client::{
-    ColumnConflict, ErrorKind, Resolution, Value, WriteConflict, WriteMode, WriteOptions,
-    WriteState, params,
+    ColumnConflict, ErrorKind, Resolution, RowCause, RowConflict, Value, WriteConflict, WriteMode,
+    WriteOptions, WriteState, params,
 };
 use lazypage_core::wire::Operation;
 
@@ -46,6 +48,11 @@ fn run_native_race(schema_sql: &str, edits: &[&str], rival_sql: &str) -> (Volume
 fn get_only_conflict(device: &Device) -> WriteConflict {
     let [conflict] = device.list_conflicts().unwrap().try_into().unwrap();
     conflict
+}
+
+/// Returns the rows of `conflict` without the discardable ones, which `discards.rs` covers.
+fn list_differing_rows(conflict: &WriteConflict) -> Vec<RowConflict> {
+    conflict.rows.iter().filter(|row| row.cause != RowCause::Discardable).cloned().collect()
 }
 
 fn resolve_and_sync(device: &Device, resolution: &Resolution) {
@@ -204,7 +211,8 @@ fn write_that_violates_a_constraint_stays_listed_until_it_is_given_up() {
     let schema_sql = format!("{SCHEMA_SQL} CREATE UNIQUE INDEX event_by_text ON event (text);");
     let sql = "INSERT INTO event (text) VALUES ('once')";
     let (_volume, device) = run_race(&schema_sql, WriteMode::Checked, &[sql], sql);
-    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+    let result = device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
     device.sync().unwrap();
     let cause = get_only_conflict(&device).error.conflict.unwrap();
     assert_eq!(cause.kind, lazypage_client::ConflictKind::ConstraintChanged);
@@ -385,10 +393,9 @@ fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
     let (volume, device) = run_native_race(SCHEMA_SQL, &edits, rival_sql);
     let error = device.force_write(device.list_outbox()[1].transaction_id).unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidArgument);
-    for _ in 0..2 {
-        device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
-        device.sync().unwrap();
-    }
+    let result = device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    device.sync().unwrap();
     for write in device.list_outbox() {
         device.force_write(write.transaction_id).unwrap();
     }

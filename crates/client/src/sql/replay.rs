@@ -214,6 +214,7 @@ impl Engine {
                     || entry.needs_recording()
                     || entry.lacks_successor()
                     || entry.needs_shown_rows()
+                    || shared.state.needs_assigned_cells(entry)
                     || (needs_keys && entry.needs_keys())
             });
             drop(entries);

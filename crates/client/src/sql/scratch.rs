@@ -59,6 +59,11 @@ impl ScratchDatabase for ScratchSessions<'_> {
         self.rebased.as_mut().unwrap_or(&mut self.current).get_connection().list_column_origins(sql)
     }
 
+    fn list_external_index_tables(&mut self) -> Result<Vec<String>> {
+        let session = self.rebased.as_mut().unwrap_or(&mut self.current);
+        session.get_connection().list_external_index_tables()
+    }
+
     fn record_write(&mut self, script: Script, mode: WriteMode) -> Result<Script> {
         let mode = match mode {
             WriteMode::Script => RunMode::RecordScript,

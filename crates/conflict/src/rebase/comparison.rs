@@ -15,7 +15,7 @@ use super::{Rebase, RebasedWrite};
 use crate::{
     Layer, RowCause, RowConflict, compute_cell_hash,
     deviations::{Deviation, describe_ignored_insert},
-    edits::find_new_key,
+    edits::{EditedRow, find_new_key},
     encode_row_key,
     parents::ParentComparison,
     reads::compare_results,
@@ -125,6 +125,7 @@ impl Rebase<'_, '_> {
             let recorded =
                 Recording::new(self.scratch.database.record_write(refreshed, WriteMode::Script)?);
             if !planner.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded)) {
+                self.verify_newer_values(write, &recorded)?;
                 history.add_written(&merge_listed_changes(recorded.iterate_changes()));
                 if !rebased.rows.is_empty() || recorded.script.time_zone != script.time_zone {
                     rebased.replacement =
@@ -137,9 +138,11 @@ impl Rebase<'_, '_> {
             history.add_recorded(&merge_listed_changes(original.iterate_changes()));
             let rows = planner.original_runs.values().flat_map(|run| &run.rows);
             rebased.rows.extend(rows.map(|(_, row)| row.clone()));
-            rebased.replacement = Replacement::Nothing;
+            let keys = rebased.edited_rows.iter().flat_map(EditedRow::iterate_existing_keys);
+            rebased.replacement = Replacement::Nothing { existing_keys: keys.collect() };
             return Ok(history);
         };
+        self.verify_newer_values(write, &write_run.recorded)?;
         let stored_cells = script.write_set.details.unshown_cells.iter().copied();
         let (mut inherited_cells, unshown_cells): (BTreeSet<_>, _) =
             stored_cells.partition(|cell| self.history.written.contains(cell));
@@ -266,6 +269,7 @@ impl Rebase<'_, '_> {
             statements
                 .iter()
                 .flat_map(iterate_tables)
+                .filter(|it| !differences.derived_tables.contains(&it.table))
                 .map(|it| (&it.table, it.digest))
                 .collect::<BTreeSet<_>>()
         });

@@ -123,10 +123,17 @@ fn list_altered_columns(change: &RowChange, resolved: Option<&RowChange>) -> Vec
     cells.map(|(name, _, _)| name.to_ascii_lowercase()).collect()
 }
 
-pub(super) fn build_dependent_rows_error(write: &FailedWrite) -> Error {
+/// With `has_superseded_cells`, keeping mine leaves out a part of the rows too.
+pub(super) fn build_dependent_rows_error(write: &FailedWrite, has_superseded_cells: bool) -> Error {
+    let remedy = match has_superseded_cells {
+        true => {
+            "a later write of this device has changed some of them, so force or discard the write"
+        }
+        false => "keep mine, or discard the write",
+    };
     let refusal = error!(
         InvalidArgument,
-        "the rows of write {} include the effects of a trigger, a cascade or a changed key: keep mine, or discard the write",
+        "the rows of write {} include the effects of a trigger, a cascade or a changed key: {remedy}",
         write.id
     );
     refusal.with_transaction_id(write.id)

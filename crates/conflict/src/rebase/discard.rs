@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind};
+use lazypage_core::script::{RowChange, RowChangeKind};
+use lazypage_replica::iterate_assigned_cells;
 
 use super::Rebase;
 use crate::{
@@ -12,21 +13,26 @@ use crate::{
     transitions::merge_listed_changes,
 };
 
-/// A view or a virtual table also assigns the columns that its statement leaves alone.
 fn iterate_edited_names(change: &RowChange) -> impl Iterator<Item = &String> {
-    let is_direct = change.source == ChangeSource::Statement;
-    change.columns.iter().filter(move |(_, old, new)| is_direct || old != new).map(|cell| &cell.0)
+    iterate_assigned_cells(change).map(|cell| &cell.0)
+}
+
+/// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
+pub(crate) type DiscardedCells = BTreeMap<Vec<u8>, Option<BTreeSet<String>>>;
+
+pub(crate) fn add_discarded_cells(discarded_cells: &mut DiscardedCells, recording: &Recording) {
+    for change in recording.iterate_changes().filter(|change| change.source.is_primary()) {
+        let key = encode_row_key(&change.table, &change.key);
+        let names = discarded_cells.entry(key).or_insert_with(|| Some(BTreeSet::new()));
+        names.take_if(|_| change.kind != RowChangeKind::Update);
+        names.iter_mut().for_each(|it| it.extend(iterate_edited_names(change).cloned()));
+    }
 }
 
 impl Rebase<'_, '_> {
     pub(super) fn add_discarded_write(&mut self, recording: &Recording) {
         self.history.add_recorded(&merge_listed_changes(recording.iterate_changes()));
-        for change in recording.iterate_changes().filter(|change| change.source.is_primary()) {
-            let key = encode_row_key(&change.table, &change.key);
-            let names = self.discarded_cells.entry(key).or_insert_with(|| Some(BTreeSet::new()));
-            names.take_if(|_| change.kind != RowChangeKind::Update);
-            names.iter_mut().for_each(|it| it.extend(iterate_edited_names(change).cloned()));
-        }
+        add_discarded_cells(&mut self.discarded_cells, recording);
     }
 
     /// Leaves out each statement on a view or a virtual table that edits only discarded values.
@@ -76,7 +82,7 @@ impl Rebase<'_, '_> {
 
 /// Returns whether `recording` has a later edit of one of `discarded_cells`.
 pub(super) fn is_discarded_value_changed(
-    discarded_cells: &BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
+    discarded_cells: &DiscardedCells,
     recording: &Recording,
 ) -> bool {
     recording.iterate_changes().filter(|change| change.source.is_primary()).any(|change| {

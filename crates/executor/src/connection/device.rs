@@ -10,6 +10,7 @@ use lazypage_vfs::{DirtyPages, PageSource, PartialState};
 
 pub use self::accesses::may_change_schema;
 use super::Connection;
+use crate::run::full_text_inputs::iterate_external_index_tables;
 use crate::{CellTrace, RunOptions, UserDefinitions, Verb, find_verb, may_write};
 
 impl<S: PageSource + 'static> Connection<S> {
@@ -46,6 +47,18 @@ impl<S: PageSource + 'static> Connection<S> {
         });
         self.rollback_transaction();
         origins
+    }
+
+    /// Returns the tables under which a recording lists the changes of the full-text indexes with
+    /// external content.
+    pub fn list_external_index_tables(&mut self) -> Result<Vec<String>> {
+        self.begin_transaction(&Script::default(), &RunOptions::default())?;
+        let tables = self.run_in_environment(|connection| {
+            let schema = connection.session.load_schema()?;
+            Ok(iterate_external_index_tables(&schema).map(|(_, table)| table).collect())
+        });
+        self.rollback_transaction();
+        tables
     }
 
     /// Returns a built-in function or collation that one of `statements` uses and that `definitions`

@@ -10,6 +10,7 @@ use lazypage_core::{ErrorKind, Result};
 
 use crate::record::virtual_inputs::VirtualInputs;
 use crate::run::virtual_tables::STRUCTURE_ROWID;
+use crate::schema::Schema;
 use crate::session::Session;
 use crate::statement::Step;
 use crate::verify::digest::ResultDigest;
@@ -70,6 +71,29 @@ pub fn digest_full_text_inputs(
         });
     }
     Ok(expectations)
+}
+
+/// Iterates over the tables under which the changes of the full-text indexes with external content are
+/// digested, each with the name of its index.
+pub fn iterate_external_index_tables(schema: &Schema) -> impl Iterator<Item = (&String, String)> {
+    let indexes = schema.full_text_tables.iter().filter(|(_, table)| table.content_name.is_some());
+    indexes.flat_map(|(name, _)| [(name, name.clone()), (name, format!("{name}_docsize"))])
+}
+
+/// Returns whether `table` belongs to a full-text index with external content that only follows the
+/// ordinary rows which `step` changes. `expected` are its recorded changes.
+///
+/// The triggers of an UPDATE pass all indexed columns to the index, also those that another device has
+/// changed. The server runs them on the current row, so the index stays correct.
+pub fn is_derived_index(step: &Step<'_>, expected: &[TableExpectation], table: &str) -> bool {
+    let Some(schema) = &step.schema else { return false };
+    let target = step.prepared.accesses.target.as_ref().map(|(_, name)| name);
+    let is_ordinary = |changes: &TableExpectation| {
+        schema.find_table(&changes.table).is_some_and(|table| table.is_ordinary())
+    };
+    iterate_external_index_tables(schema)
+        .any(|(index, name)| name == table && target != Some(index))
+        && expected.iter().any(is_ordinary)
 }
 
 fn digest_content_rows(session: &mut Session, sql: &str, rowids: &BTreeSet<i64>) -> Result<u64> {

@@ -8,8 +8,9 @@ use lazypage_core::script::{
 use lazypage_core::{Result, bail};
 use lazypage_vfs::with_environment;
 
+use crate::run::full_text_inputs::is_derived_index;
 use crate::session::Session;
-use crate::statement::{Location, PreparedStatement};
+use crate::statement::{Location, PreparedStatement, Step};
 use crate::verify::digest::ResultDigest;
 
 /// SQLite's limit, so no recording exceeds it.
@@ -68,10 +69,12 @@ pub fn verify_result(
 
 /// Returns the changes of the tables that a partial `expectation` does not list.
 pub fn verify_changes(
-    location: Location<'_>,
+    step: &Step<'_>,
     expectation: &Expectation,
     mut found: Vec<TableExpectation>,
 ) -> Result<Vec<TableExpectation>> {
+    let location = step.location;
+    let is_derived = |table: &str| is_derived_index(step, &expectation.tables, table);
     let describe = |table: &str, expected: Option<&Rows>, found: Option<TableExpectation>| {
         let found = found.and_then(|changes| changes.sample);
         location.describe_difference(ConflictKind::RowsChanged, Some(table), expected, found)
@@ -83,14 +86,14 @@ pub fn verify_changes(
             changes.digest == expected.digest
                 && (changes.row_digest.is_none() || changes.row_digest == expected.row_digest)
         };
-        if !changes.as_ref().is_some_and(is_equal) {
+        if !changes.as_ref().is_some_and(is_equal) && !is_derived(&expected.table) {
             return Err(describe(&expected.table, expected.sample.as_deref(), changes));
         }
     }
     if expectation.is_partial {
         return Ok(found);
     }
-    match found.into_iter().next() {
+    match found.into_iter().find(|changes| !is_derived(&changes.table)) {
         Some(changes) => Err(describe(&changes.table.clone(), None, Some(changes))),
         None => Ok(Vec::new()),
     }

@@ -327,8 +327,7 @@ impl Transaction {
             let (kind, expected) = (ConflictKind::ResultChanged, expected.result.as_ref());
             verify_result(*location, kind, expected, digest, prepared)?;
         }
-        let unlisted_tables =
-            verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
+        let unlisted_tables = verify_changes(step, expected, std::mem::take(&mut effects.tables))?;
         let parents = std::mem::replace(&mut effects.parents, Ok(Parents::None))
             .map_err(|conflict| location.complete_conflict((*conflict).into()))?;
         if !prepared.compiled.is_read_only {

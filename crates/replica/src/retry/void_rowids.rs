@@ -173,6 +173,11 @@ impl InsertedRows {
         Self { native_rowids, keys }
     }
 
+    pub fn without_keys(mut self, keys: &[u64]) -> Self {
+        keys.iter().for_each(|key| _ = self.keys.remove(key));
+        self
+    }
+
     /// Returns whether one of `integers`, which the inserting `script` itself has, may be a native rowid.
     /// Within that transaction, the application learns that of a trigger's row only by a query.
     fn has_own_rowid(&self, integers: &BTreeSet<i64>, script: &Script) -> bool {
@@ -291,14 +296,19 @@ impl ReplicaState {
     }
 
     /// Returns the changes that must accompany the removal of the unapplied entry `id`. They keep a
-    /// retry from applying a dependent that names a row which `id` inserts.
-    pub(crate) fn void_rowids_of(&self, id: TransactionId) -> Result<Vec<Change>> {
+    /// retry from applying a dependent that names a row which `id` inserts. Rows with
+    /// `existing_keys` exist without it.
+    pub(crate) fn void_rowids_of(
+        &self,
+        id: TransactionId,
+        existing_keys: &[u64],
+    ) -> Result<Vec<Change>> {
         let dependents = self.collect_dependents(&[id], |entry| entry.get_applied_lsn().is_none());
         let Some(entry) = self.find_entry(id).filter(|_| !dependents.is_empty()) else {
             return Ok(Vec::new());
         };
         let script = self.load_skeleton_or_default(entry)?;
-        let inserted_rows = InsertedRows::from_script(&script);
+        let inserted_rows = InsertedRows::from_script(&script).without_keys(existing_keys);
         let mut changes = Vec::new();
         for dependent in dependents {
             let void_rowid =

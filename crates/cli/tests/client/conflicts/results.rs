@@ -427,7 +427,7 @@ fn ignored_insert_of_a_deleted_row_is_listed_and_restored() {
             );
             let rival_sql = format!("DELETE FROM {table}");
             let (volume, device) = run_race(&schema_sql, mode, &[&edit], &rival_sql);
-            let rows = get_only_conflict(&device).rows;
+            let rows = list_differing_rows(&get_only_conflict(&device));
             let [row] = rows.try_into().unwrap();
             assert!(row.table == table && row.is_deleted_by_them, "{row:?}");
             assert_eq!(row.columns[0].base, "a".into());
@@ -449,7 +449,7 @@ fn insert_whose_query_matches_another_row_is_listed() {
         let edit = "UPDATE job SET hours = 1 WHERE id = 1; INSERT INTO event (job_id) SELECT id FROM job WHERE status = 'done'";
         let (volume, device) =
             run_race(SCHEMA_SQL, mode, &[edit], "UPDATE job SET status = 'done' WHERE id = 2");
-        let [row] = get_only_conflict(&device).rows.try_into().unwrap();
+        let [row] = list_differing_rows(&get_only_conflict(&device)).try_into().unwrap();
         assert_eq!((&*row.table, row.cause), ("event", lazypage_client::RowCause::Read));
         resolve_and_sync(&device, &KeepMine);
         assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 0.into());
@@ -469,7 +469,7 @@ fn caught_failure_that_no_longer_occurs_is_listed() {
         volume.commit_sql("DELETE FROM job WHERE id = 2");
         device.set_offline(false);
         device.sync().unwrap();
-        let [row] = get_only_conflict(&device).rows.try_into().unwrap();
+        let [row] = list_differing_rows(&get_only_conflict(&device)).try_into().unwrap();
         assert_eq!(row.cause, lazypage_client::RowCause::Read);
     }
 }

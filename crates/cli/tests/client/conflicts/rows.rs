@@ -1,7 +1,5 @@
 //! The rows of conflicts that come from reads, triggers, cascades and phantoms.
 
-use lazypage_client::{RowCause, RowConflict};
-
 use super::*;
 
 /// Formats a row as `cause table(key) flags column:base/mine/theirs`.
@@ -21,7 +19,7 @@ fn format_row(row: &RowConflict) -> String {
 }
 
 pub(super) fn format_rows(conflict: &WriteConflict) -> Vec<String> {
-    conflict.rows.iter().map(format_row).collect()
+    list_differing_rows(conflict).iter().map(format_row).collect()
 }
 
 const TABLES_SQL: &str = "
@@ -213,7 +211,7 @@ fn edits_after_reads_of_a_list_are_one_conflict() {
             // The later edits are based on lists that showed the replaced statuses.
             device.resolve_conflict(&conflict.token, &resolution).unwrap();
             device.sync().unwrap();
-            let rows = get_only_conflict(&device).rows;
+            let rows = list_differing_rows(&get_only_conflict(&device));
             assert!(
                 !rows.is_empty() && rows.iter().all(|it| it.cause == RowCause::Read),
                 "{rows:?}"
@@ -301,7 +299,7 @@ fn upsert_of_a_taken_key_stores_the_value_that_is_listed_as_mine() {
             let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edit], &rival_sql);
             let conflict = get_only_conflict(&device);
             let columns: Vec<_> =
-                conflict.rows.iter().flat_map(|row| row.columns.clone()).collect();
+                list_differing_rows(&conflict).iter().flat_map(|row| row.columns.clone()).collect();
             let (base, mine, theirs) = (Value::Null, expected.into(), 4.into());
             assert_eq!(
                 columns,
@@ -371,7 +369,8 @@ fn cascade_lists_a_long_value_that_differs_only_at_its_end() {
         run_race(&schema_sql, WriteMode::Checked, &["DELETE FROM job WHERE id = 1"], rival_sql);
     let conflict = get_only_conflict(&device);
     let keys: Vec<_> = conflict.rows.iter().map(|row| (&row.table[..], &row.key[0].1)).collect();
-    assert_eq!(keys, [("note", &1.into()), ("note", &2.into())]);
+    assert_eq!(keys, [("note", &1.into()), ("note", &2.into()), ("job", &1.into())]);
+    assert_eq!(conflict.rows[2].cause, RowCause::Discardable);
     assert_ne!(conflict.rows[0].columns[0].base, conflict.rows[0].columns[0].theirs);
 }
 

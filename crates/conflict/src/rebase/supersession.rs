@@ -1,0 +1,295 @@
+//! Leaves out the assignments that a newer write of the same device has superseded.
+//!
+//! Invariant: a resolved write changes such a cell only if the resolution supplies its value, or if
+//! the write derives the new value from the current one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::{
+    Result, error,
+    script::{RowChange, RowChangeKind, RowRole, Script, Statement, Value},
+};
+use lazypage_replica::{FailedWrite, WriteMode, iterate_assigned_cells};
+
+use super::{Rebase, RebasedWrite, is_page_miss};
+use crate::{
+    Resolution, RowCause, RowConflict, compute_cell_hash,
+    database::{Scratch, ScratchDatabase, is_script_failure},
+    edits::EditedRow,
+    recording::{Recording, is_query},
+    rewrite::{Form, Plan},
+    transitions::{find_value, merge_listed_changes},
+};
+
+/// Beyond this many statements of one write, only its stored recording shows an increment.
+const MAX_REPEATED_STATEMENT_COUNT: usize = 64;
+
+/// The state of a rebase that decides which cells are superseded.
+#[derive(Default)]
+pub(super) struct Supersession {
+    /// By cell: the highest [`FailedWrite::first_sequence`] of the rebased writes that assign it. A
+    /// retry can have moved an older write behind them.
+    first_sequences: BTreeMap<u64, u64>,
+    /// The cells that the current write may change even if a newer write has assigned them.
+    exempt_cells: BTreeSet<u64>,
+    /// The abbreviated old and new value of each cell in the stored recording of the current write.
+    recorded_values: BTreeMap<u64, [Value; 2]>,
+}
+
+fn iterate_primary_changes(recording: &Recording) -> impl Iterator<Item = &RowChange> {
+    recording.iterate_changes().filter(|change| change.source.is_primary())
+}
+
+fn hash_cell(change: &RowChange, name: &str) -> u64 {
+    compute_cell_hash(&change.table, &change.key, name)
+}
+
+/// Returns whether two runs have added the same amount to different old values.
+fn is_same_increment([old, new]: [&Value; 2], [other_old, other_new]: &[Value; 2]) -> bool {
+    old != other_old
+        && crate::side_effects::is_same_increment([other_old, other_new, old, new].map(Some))
+}
+
+impl Supersession {
+    /// Starts a write that has the stored recording `original`.
+    pub fn begin_write(&mut self, original: &Recording) {
+        (self.exempt_cells, self.recorded_values) = Default::default();
+        for change in iterate_primary_changes(original) {
+            let statement = &original.script.statements[change.statement_index as usize];
+            // In a derived script, this statement stands for the change of a trigger.
+            let is_effect = matches!(statement.get_derivation().role, Some(RowRole::Effect(_)));
+            for (name, old, new) in &change.columns {
+                let hash = hash_cell(change, name);
+                self.exempt_cells.extend(is_effect.then_some(hash));
+                let values = [old, new].map(Value::to_abbreviated);
+                self.recorded_values.entry(hash).or_insert(values);
+            }
+        }
+    }
+
+    /// Ends `write`, which has the stored recording `original`, and has run.
+    pub fn end_write(&mut self, write: &FailedWrite, original: &Recording) {
+        for hash in iterate_cell_hashes(original) {
+            let first_sequence = self.first_sequences.entry(hash).or_default();
+            *first_sequence = write.first_sequence.max(*first_sequence);
+        }
+    }
+
+    fn is_superseded(&self, write: &FailedWrite, cell_hash: u64) -> bool {
+        let first_sequence = self.first_sequences.get(&cell_hash);
+        (write.newer_assignments.contains_cell(cell_hash)
+            || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence))
+            && !self.exempt_cells.contains(&cell_hash)
+    }
+
+    /// Returns whether `recording` of `write` assigns a superseded cell.
+    pub fn has_superseded_cell(&self, write: &FailedWrite, recording: &Recording) -> bool {
+        iterate_cell_hashes(recording).any(|hash| self.is_superseded(write, hash))
+    }
+}
+
+/// Iterates over the hashes of the cells that the statements of `recording` assign themselves.
+pub(super) fn iterate_cell_hashes(recording: &Recording) -> impl Iterator<Item = u64> {
+    let changes = iterate_primary_changes(recording).filter(|it| it.assigned_rowid.is_none());
+    changes.flat_map(|change| iterate_assigned_cells(change).map(|cell| hash_cell(change, &cell.0)))
+}
+
+/// Returns `script` up to statement `index`, followed by that statement again and the queries that it
+/// takes values from.
+fn build_repetition(script: &Script, index: usize) -> Script {
+    let mut statements = script.statements[..=index].to_vec();
+    let is_repeated = |(position, statement): &(usize, &Statement)| {
+        *position == index || (is_query(statement) && !statement.bind.is_empty())
+    };
+    for (position, statement) in script.statements[..=index].iter().enumerate().filter(is_repeated)
+    {
+        let mut origin = statement.origin.clone().unwrap_or_default();
+        // Both runs draw the same random numbers.
+        origin.seed_index = statement.origin.as_ref().map_or(position as i64, |it| it.seed_index);
+        let (origin, rowid_count) = (Some(origin), None);
+        statements.push(Statement { origin, rowid_count, optional: true, ..statement.clone() });
+    }
+    statements.iter_mut().for_each(|statement| statement.expect = None);
+    Script { statements, based_on: None, ..script.clone() }
+}
+
+/// Returns whether a run of the `script` write `write` on `database` shows that its retry replaces no
+/// value of a newer write.
+pub fn keeps_newer_values(database: &mut dyn ScratchDatabase, write: &FailedWrite) -> Result<bool> {
+    let scratch = &mut Scratch::new(database);
+    let original = Recording::load(scratch, write.id)?;
+    let mut rebase = Rebase::start(scratch, None)?;
+    rebase.supersession.begin_write(&original);
+    let script = Script { based_on: None, ..original.script };
+    let current = match rebase.scratch.database.record_write(script, WriteMode::Script) {
+        Err(error) if is_script_failure(&error) || is_page_miss(&error) => return Ok(false),
+        recorded => Recording::new(recorded?),
+    };
+    rebase.exempt_relative_cells(write, &current)?;
+    Ok(current.statements.iter().all(|statement| statement.record.has_primary_changes)
+        && !rebase.supersession.has_superseded_cell(write, &current)
+        && rebase.check_overwritten_cells(write, &current).is_ok())
+}
+
+impl Rebase<'_, '_> {
+    /// Exempts the cells whose new values the unchecked `write` derives from their current ones, as in
+    /// `SET count = count + 1`. A second run of the statement changes such a cell again. `current` is
+    /// the recording of `write` on the rebased state.
+    pub(super) fn exempt_relative_cells(
+        &mut self,
+        write: &FailedWrite,
+        current: &Recording,
+    ) -> Result<()> {
+        let (state, mut indexes) = (&mut self.supersession, BTreeSet::new());
+        for change in iterate_primary_changes(current).filter(|it| it.kind == RowChangeKind::Update)
+        {
+            for (name, old, new) in iterate_assigned_cells(change) {
+                let hash = hash_cell(change, name);
+                let recorded = state.recorded_values.get(&hash);
+                if recorded.is_some_and(|recorded| is_same_increment([old, new], recorded)) {
+                    state.exempt_cells.insert(hash);
+                } else if state.is_superseded(write, hash)
+                    || write.newer_assignments.may_contain_column(&change.table, name)
+                {
+                    indexes.insert(change.statement_index as usize);
+                }
+            }
+        }
+        for &index in indexes.iter().take(MAX_REPEATED_STATEMENT_COUNT) {
+            let script = build_repetition(&current.script, index);
+            let repeated = match self.scratch.database.record_write(script, WriteMode::Script) {
+                Err(error) if is_script_failure(&error) => continue,
+                recorded => Recording::new(recorded?),
+            };
+            let changes = repeated.statements.last().into_iter().flat_map(|it| &it.changes);
+            for row in merge_listed_changes(changes).values().filter(|row| !row.is_delete()) {
+                let names = row.iterate_overwritten_cells().map(|(name, _)| name);
+                let hashes = names.map(|name| compute_cell_hash(&row.table, &row.key, name));
+                self.supersession.exempt_cells.extend(hashes);
+            }
+        }
+        Ok(())
+    }
+
+    /// Exempts the cells of `edited` whose values the choice supplies.
+    fn exempt_supplied_cells(&mut self, EditedRow { row, listed_key, .. }: &EditedRow) {
+        let listed = self.choice.zip(listed_key.as_ref());
+        let listed = listed.and_then(|(choice, key)| choice.find_assigned_row(&row.table, key));
+        if let Some((_, Resolution::Values(values))) = listed {
+            let hashes = values.iter().map(|it| compute_cell_hash(&row.table, &row.key, &it.0));
+            self.supersession.exempt_cells.extend(hashes);
+        }
+    }
+
+    /// Marks the superseded cells of `edited_rows`, and gives them their current values.
+    pub(super) fn mark_superseded_cells(
+        &mut self,
+        write: &FailedWrite,
+        edited_rows: &mut [EditedRow],
+    ) {
+        for edited in edited_rows {
+            self.exempt_supplied_cells(edited);
+            let RowConflict { table, key, columns, is_deleted_by_me, .. } = &mut edited.row;
+            let is_superseded = |name: &str| {
+                self.supersession.is_superseded(write, compute_cell_hash(table, key, name))
+            };
+            edited.is_superseded = match (edited.exists, *is_deleted_by_me) {
+                // In their original order, a newer update would have matched no row.
+                (true, true) => is_superseded(""),
+                (false, false) if edited.can_be_restored => {
+                    is_superseded("") || columns.iter().any(|column| is_superseded(&column.name))
+                }
+                _ => false,
+            };
+            *is_deleted_by_me &= !edited.is_superseded;
+            let is_update = edited.exists && !*is_deleted_by_me;
+            for column in columns {
+                let is_unchanged = column.mine == column.theirs
+                    && (edited.is_inserted || column.base == column.theirs);
+                if edited.is_superseded
+                    || (is_update && !is_unchanged && is_superseded(&column.name))
+                {
+                    column.mine = column.theirs.clone();
+                    edited.superseded_names.insert(column.name.clone());
+                }
+            }
+        }
+    }
+
+    /// Leaves out and lists each statement on a view or a virtual table that assigns only superseded cells.
+    pub(super) fn drop_superseded_indirect_changes(
+        &mut self,
+        write: &FailedWrite,
+        recording: &Recording,
+        plan: &mut Plan,
+        rebased: &mut RebasedWrite,
+    ) -> Result<()> {
+        let statements = recording.statements.iter().enumerate();
+        for (index, statement) in statements.filter(|(_, it)| !it.is_direct() && it.is_pinnable) {
+            let is_superseded = |change: &RowChange| {
+                change.kind == RowChangeKind::Update
+                    && iterate_assigned_cells(change)
+                        .all(|it| self.supersession.is_superseded(write, hash_cell(change, &it.0)))
+            };
+            let has_cell = |change: &&RowChange| iterate_assigned_cells(change).next().is_some();
+            let edits = Vec::from_iter(statement.iterate_primary().filter(has_cell));
+            if edits.is_empty() || !statement.iterate_primary().all(is_superseded) {
+                continue;
+            }
+            plan.forms.insert(index, Form::Dropped);
+            plan.superseded_statements.insert(index);
+            for change in edits {
+                let key = change.key.clone();
+                let mut row = RowConflict::new(&change.table, key, RowCause::SideEffect);
+                for (name, old, _) in iterate_assigned_cells(change) {
+                    row.add_column(name, [old, &Value::Null, &Value::Null]);
+                }
+                let values = self.read_current_row(&row)?;
+                row.is_deleted_by_them = values.is_none();
+                for (column, value) in row.columns.iter_mut().zip(values.unwrap_or_default()) {
+                    (column.mine, column.theirs) = (value.clone(), value);
+                }
+                rebased.rows.push(row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `resolved`, which is to replace `write`, can change the value of a newer write.
+    pub(super) fn verify_newer_values(
+        &self,
+        write: &FailedWrite,
+        resolved: &Recording,
+    ) -> Result<()> {
+        match self.choice {
+            Some(_) => self.check_overwritten_cells(write, resolved),
+            None => Ok(()),
+        }
+    }
+
+    fn check_overwritten_cells(&self, write: &FailedWrite, resolved: &Recording) -> Result<()> {
+        let state = &self.supersession;
+        let transitions = merge_listed_changes(iterate_primary_changes(resolved));
+        for row in transitions.values().filter(|row| !row.is_delete()) {
+            for (name, _) in row.iterate_overwritten_cells() {
+                let hash = compute_cell_hash(&row.table, &row.key, name);
+                let seen_value = state.recorded_values.get(&hash).map(|[old, _]| old);
+                let may_be_newer = seen_value != find_value(&row.before, name)
+                    && !self.history.written.contains(&hash)
+                    && !state.exempt_cells.contains(&hash)
+                    && write.newer_assignments.may_contain_column(&row.table, name);
+                if may_be_newer || state.is_superseded(write, hash) {
+                    let error = error!(
+                        InvalidArgument,
+                        "write {} would overwrite {}.{name}, which a later write of this device may \
+                         have assigned: keep theirs, supply the value, or force or discard the write",
+                        write.id,
+                        row.table
+                    );
+                    return Err(error.with_transaction_id(write.id));
+                }
+            }
+        }
+        Ok(())
+    }
+}

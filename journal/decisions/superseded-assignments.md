@@ -1,0 +1,42 @@
+# A device's newer assignment wins over its failed older one
+
+Status: built
+
+## Problem
+A retry or a resolution queues a failed write last. The device may have assigned the same cell since, in a write that did not depend on the
+failed one. The older value then replaced the newer one (K526, K527). That happened in 41 of 120 random runs with a sync between two edits.
+
+## Decision
+- Each entry keeps the sequence that it had when it was submitted, because a retry changes its position.
+- While a write has failed, the ledger stores a hash of each cell that a successful write assigns. It drops them once no write has failed.
+  One map serves all failed writes. A resolution adds the cells of the queued writes.
+- The rebase lists a superseded cell with `mine` equal to `theirs`, and leaves its assignment out. A REPLACE stores the current value.
+  A final check refuses any resolved write that still changes such a cell.
+- A blocked `script` write keeps an assignment that depends on the cell's current value, such as an increment. The rebase runs that
+  statement twice: a second run that changes the cell again shows the dependence.
+- `retry_write` fails if the server would apply the older value. The server itself refuses a `checked` write, unless the newer write has
+  restored the value that the older one expects. The map therefore also has a hash of each value. A `script` write that may overlap runs on the
+  device first, so that an increment or an edit of another row is still retried.
+- A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
+- A write whose changes are not recorded counts as assigning every column that it can write. `mine` is then refused for a changed value of
+  such a column. So it is after 65,536 cells.
+
+## Rejected
+None of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Block the newer write | A worker whose refusal nobody has read could no longer edit the row. |
+| Store the superseded cells in each failed entry | Each commit would load the scripts of all failed writes. A `script` write can also reach rows that it did not record. |
+| Keep a `script` assignment whose new value differs from the recorded one | Two increments of 1 give the recorded value again, so the older one would be lost. A write may also lack a recording. |
+| Ignore a newer assignment of an unchanged value | A user who types the committed value again would lose it to a released `script` write. |
+| Turn a superseded retry into a new conflict | It would move the write behind the newer one, for no gain. |
+
+## Limits
+- The assignments of an older write's triggers are not compared, because a resolution cannot leave out a part of a trigger.
+- A newer `script` write counts with the cells of its run on the device.
+- A replica of release 0.4.0 has not stored the cells of its earlier commits.
+- A form that saves all columns supersedes all of them.
+
+## Cost
+Without a failed write: a few comparisons of counters for each write. Beside one, an overlapping write that lacks pages fetches them before it is sent.
