@@ -4,6 +4,7 @@ mod attempt;
 mod bounded_read;
 mod catalog;
 mod duplicates;
+mod edit_reads;
 mod numbers;
 mod pins;
 mod portability;

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use lazypage_core::{Error, ErrorKind, Result, TransactionId, script::Script};
+use lazypage_core::{Error, ErrorKind, Result, TransactionId, error, script::Script};
 use lazypage_executor::may_write;
 use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
 
@@ -23,8 +23,9 @@ impl Replica {
     /// Like [`Self::queue_script`], for a caller that may not receive an error: a write that fails
     /// on the device is stored as refused. `is_online` says that the caller meant to send it at once.
     ///
-    /// A `Strict` write that lacks pages becomes `Checked`. Before the first sync, when the
-    /// application has seen no data, any write becomes `Script`.
+    /// A `Strict` write that lacks pages becomes `Checked`. Before the first sync there is no snapshot
+    /// to check a write against, so it is stored as refused. With `retry`, an online write runs on the
+    /// server's latest snapshot in both cases, as a `Checked` one always does.
     pub fn recover_script(
         &self,
         script: &Script,
@@ -34,18 +35,28 @@ impl Replica {
         if is_read_only_script(script) {
             return Ok(());
         }
-        let mut options = options.clone();
+        let (mode, has_snapshot) = (options.mode, self.get_status().snapshot.is_some());
+        let mut options = WriteOptions { retry: options.retry && is_online, ..options.clone() };
         // The device's snapshot does not decide whether these succeed.
-        if self.get_status().snapshot.is_none()
-            || is_online && options.mode == Some(WriteMode::Script)
-        {
-            options.mode = Some(WriteMode::Script);
+        let runs_on_head = match mode {
+            Some(WriteMode::Script) => is_online || !has_snapshot,
+            Some(WriteMode::Strict) => options.retry && !has_snapshot,
+            _ => options.retry,
+        };
+        if runs_on_head {
             return self.store_without_run(script, &options, None, |_| {});
+        }
+        if !has_snapshot {
+            let error = error!(NotResident, "the write was interrupted before the first sync");
+            return self.store_refused_write(script, &options, error);
         }
         let mut result = self.queue_script(script, &options);
         let needs_network =
             |error: &Error| matches!(error.kind, ErrorKind::NotResident | ErrorKind::Unavailable);
-        if options.mode == Some(WriteMode::Strict) && result.as_ref().is_err_and(needs_network) {
+        if mode == Some(WriteMode::Strict) && result.as_ref().is_err_and(needs_network) {
+            if options.retry {
+                return self.store_without_run(script, &options, None, |_| {});
+            }
             options.mode = Some(WriteMode::Checked);
             result = self.queue_script(script, &options);
         }
@@ -84,6 +95,7 @@ impl Replica {
         })
     }
 
+    /// Stores `script` as refused with `error`, or else as a `Script` write.
     fn store_without_run(
         &self,
         script: &Script,
@@ -98,7 +110,10 @@ impl Replica {
         if is_read_only_script(&script) || self.has_write(attempt.reference.id) {
             return Ok(());
         }
-        if attempt.mode == WriteMode::Strict {
+        let allows_no_change = error.is_none() && attempt.mode != WriteMode::Script;
+        if error.is_none() {
+            attempt.mode = WriteMode::Script;
+        } else if attempt.mode == WriteMode::Strict {
             attempt.mode = WriteMode::Checked;
         }
         let mut entry = OutboxEntry::new(attempt.reference, script.compute_digest(), attempt.mode);
@@ -114,6 +129,9 @@ impl Replica {
             entry.is_reported = true;
         }
         let mut script = replica.prepare_script(&script, &attempt);
+        if allows_no_change {
+            script.statements.iter_mut().for_each(|each| each.optional |= each.bind.is_empty());
+        }
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         entry.accesses = replica.list_accesses(&script);
         entry.set_script(Arc::new(script));

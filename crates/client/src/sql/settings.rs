@@ -47,7 +47,7 @@ impl ConnectionSettings {
         let known = CLIENT_PRAGMAS.iter().find(|known| known.name == pragma.name);
         let (value, is_echoed) = if let Some(setting) = Setting::from_pragma(&pragma.name) {
             if let Some(value) = Domain::Boolean.parse_argument(&pragma)? {
-                self.script_settings.set(setting, value != 0);
+                self.script_settings.apply_pragma(setting, value != 0);
             }
             (self.script_settings.get(setting).into(), false)
         } else if let Some(known) = known {
@@ -126,12 +126,7 @@ impl ConnectionSettings {
     /// Copies the settings that travel into `script`, unless it has its own.
     pub(super) fn apply_to_script(&self, script: &mut Script) {
         script.user_version = script.user_version.or(self.user_version);
-        for setting in Setting::ALL {
-            if self.script_settings.is_specified(setting) && !script.settings.is_specified(setting)
-            {
-                script.settings.set(setting, self.script_settings.get(setting));
-            }
-        }
+        script.settings.inherit_unspecified(self.script_settings);
         if script.settings.counters == Counters::default() {
             script.settings.counters = self.get_counters();
         }

@@ -112,6 +112,10 @@ pub struct Settings {
     pub counters: Counters,
 }
 
+/// Set in `value_bits` while `foreign_keys` is off, if it was specified as on before that. No
+/// [`Setting`] has this bit, so release 0.4.0 ignores it.
+const RESUMES_CASCADES_MASK: u16 = 1 << 15;
+
 impl Settings {
     /// Returns whether the application has set `setting`.
     pub fn is_specified(&self, setting: Setting) -> bool {
@@ -131,6 +135,35 @@ impl Settings {
         let mask = setting.get_mask();
         self.specified_bits |= mask;
         self.value_bits = if value { self.value_bits | mask } else { self.value_bits & !mask };
+    }
+
+    /// Applies `PRAGMA setting = value`. A `foreign_keys = ON` that follows an `OFF` restores the state
+    /// before that `OFF`. Migration tools emit this pair, and a later DROP TABLE must not cascade
+    /// because of it.
+    pub fn apply_pragma(&mut self, setting: Setting, value: bool) {
+        let (was_specified, is_change) = (self.is_specified(setting), self.get(setting) != value);
+        self.set(setting, value);
+        if setting != Setting::ForeignKeys || !is_change {
+            return;
+        }
+        let resumes_cascades = self.value_bits & RESUMES_CASCADES_MASK != 0;
+        self.value_bits &= !RESUMES_CASCADES_MASK;
+        if !value && was_specified {
+            self.value_bits |= RESUMES_CASCADES_MASK;
+        } else if value && !resumes_cascades {
+            self.specified_bits &= !setting.get_mask();
+            self.value_bits &= !setting.get_mask();
+        }
+    }
+
+    /// Copies from `defaults` each setting that is not specified here.
+    pub fn inherit_unspecified(&mut self, defaults: Self) {
+        let mut mask = defaults.specified_bits & !self.specified_bits;
+        self.specified_bits |= mask;
+        if mask & Setting::ForeignKeys.get_mask() != 0 {
+            mask |= RESUMES_CASCADES_MASK;
+        }
+        self.value_bits = self.value_bits & !mask | defaults.value_bits & mask;
     }
 
     /// Returns these settings with `setting` specified.

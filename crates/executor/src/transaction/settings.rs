@@ -14,7 +14,8 @@ impl Transaction {
         value: bool,
     ) -> Result<()> {
         let current = session.get_settings();
-        let settings = current.with(setting, value);
+        let mut settings = current;
+        settings.apply_pragma(setting, value);
         self.check_settings(settings)?;
         match setting {
             _ if current.get(setting) == value => {}

@@ -84,9 +84,17 @@ fn table_rebuild_keeps_child_rows_unless_foreign_keys_are_switched_on_by_name() 
     let rebuild = "BEGIN; CREATE TABLE new_parent (id INTEGER PRIMARY KEY, name NOT NULL);
         INSERT INTO new_parent SELECT * FROM parent; DROP VIEW parent_name; DROP TABLE parent;
         ALTER TABLE new_parent RENAME TO parent; COMMIT";
-    let cases = [("", "1"), ("PRAGMA foreign_keys = OFF;", "1"), ("PRAGMA foreign_keys = ON;", "")];
-    for (mode, (pragma, expected)) in MODES.into_iter().flat_map(|it| cases.map(|case| (it, case)))
-    {
+    // Every sequence of up to four pragmas.
+    let sequences = (0..=4).flat_map(|count| {
+        (0..1 << count).map(move |bits| Vec::from_iter((0..count).map(|it| bits >> it & 1 == 1)))
+    });
+    for (mode, values) in sequences.flat_map(|values| MODES.map(|mode| (mode, values.clone()))) {
+        // An ON that directly follows an OFF only ends that OFF.
+        let is_named = |index: usize| values[index] && (index == 0 || values[index - 1]);
+        let cascades = values.last() == Some(&true) && (0..values.len()).any(is_named);
+        let expected = if cascades { "" } else { "1" };
+        let pragma = values.iter().map(|it| format!("PRAGMA foreign_keys = {it};"));
+        let pragma = String::from_iter(pragma);
         let mut server = Volume::create_server(SCHEMA);
         let mut device = server.create_device();
         device.queue_write(&format!("{pragma} {rebuild}"), mode);

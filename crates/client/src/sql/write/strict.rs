@@ -32,6 +32,7 @@ impl Replica {
         let (mut attempt_count, mut slow_attempt_count) = (1, 0);
         // Once the servers have refused it as a script for a limit, it is sent as pages with this id.
         let fallback_id = derive_retry_id(attempt.reference.id);
+        let mut is_synced = is_reserved;
         loop {
             let may_run_on_server = attempt.reference.id != fallback_id;
             let start_time = self.engine.get_time();
@@ -40,12 +41,20 @@ impl Replica {
                     self.sync_before_write(&[])?;
                     continue;
                 }
+                // A constraint, a guard or a read token may hold on the latest snapshot.
+                Err(error)
+                    if matches!(error.kind, ErrorKind::SqlError | ErrorKind::Conflict)
+                        && !std::mem::replace(&mut is_synced, true) =>
+                {
+                    self.sync_before_write(&[])?;
+                    continue;
+                }
                 result => result
                     .inspect_err(|_| self.engine.retire_ticket(is_reserved || attempt_count > 1))?,
             };
             match pending.wait_and_remove_if_refused() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
-                    attempt_count += 1;
+                    (attempt_count, is_synced) = (attempt_count + 1, true);
                     let duration = self.engine.get_time() - start_time;
                     self.engine.wait_for_grant()?;
                     // One that is refused quickly has lost its reservation with the leader.

@@ -1,0 +1,73 @@
+//! The read tokens of an *edit*, which bases each of its writes on all of its earlier reads.
+//!
+//! Invariant: a token from a write transaction states results of the transaction's initial view, or
+//! of that view with its whole write. It never includes another commit.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Result,
+    script::{ReadToken, Script, Statement, tokens::tokenize},
+};
+use lazypage_executor::{is_terminal_error, may_write};
+
+use super::{read::create_read_options, session::Session};
+use crate::{Replica, WriteTransaction};
+
+fn is_query(Statement { sql, .. }: &Statement) -> bool {
+    let verbs = ["SELECT", "WITH", "VALUES", "PRAGMA"];
+    tokenize(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is_keyword(verb)))
+        && !may_write(sql)
+}
+
+impl Session {
+    /// Returns the token of the queries of `script` on the session's view. It is not completed.
+    pub(super) fn create_query_token(&mut self, script: &Script) -> Result<ReadToken> {
+        let mut token = ReadToken::default();
+        for statement in script.statements.iter().filter(|it| is_query(it)) {
+            let query = Script {
+                statements: vec![Statement { expect: None, ..statement.clone() }],
+                parameters: script.parameters.clone(),
+                time_ms: script.time_ms,
+                seed: script.seed,
+                settings: script.settings,
+                ..Script::default()
+            };
+            match self.run_script(&Arc::new(query), create_read_options()) {
+                Ok(execution) => token.merge(execution.read_token.unwrap_or_default()),
+                // For example, it reads a table that this view lacks.
+                Err(error) if is_terminal_error(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(token)
+    }
+}
+
+impl WriteTransaction {
+    /// Returns the token of the queries of `script` on the view without the transaction's changes.
+    pub fn create_initial_read_token(&mut self, script: &Script) -> Result<ReadToken> {
+        let (settings, reader) = (self.get_settings().clone(), self.get_reader());
+        let replica = Replica { engine: reader.engine.clone(), settings };
+        let mut session = replica.open_session(reader.view.clone(), reader.may_fetch)?;
+        let mut token = session.create_query_token(&replica.pin_script_environment(script))?;
+        session.complete_token(&mut token);
+        Ok(token)
+    }
+}
+
+impl Replica {
+    /// Returns `token` with the results that this replica's writes on it have left. The replica
+    /// keeps those results only for its latest writes.
+    pub fn rebase_read_token(&self, token: ReadToken) -> ReadToken {
+        self.engine.rebase_token(token, false)
+    }
+
+    /// Returns whether a read that may use the network would first wait for a newer snapshot.
+    pub fn is_read_delayed(&self) -> bool {
+        let shared = self.engine.lock_current();
+        !shared.is_offline
+            && !shared.is_unreachable
+            && (shared.is_sync_arriving() || shared.state.has_commit_without_local_run())
+    }
+}
