@@ -17,6 +17,8 @@ const PATCH_DIRECTORY: &str = "patches";
 /// If set, SQLite's assertions check the patches. They slow every statement down, so only
 /// `.ci/checks/sqlite-assertions` sets it (`journal/decisions/sqlite-assertions.md`).
 const DEBUG_VARIABLE: &str = "LAZYPAGE_SQLITE_DEBUG";
+/// If set, AddressSanitizer and UndefinedBehaviorSanitizer check SQLite. It needs GCC on Linux.
+const SANITIZER_VARIABLE: &str = "LAZYPAGE_SQLITE_SANITIZE";
 
 /// Options that affect query plans or results match those of `sqlite-wasm-rs`, so that a browser
 /// and a node execute a script identically.
@@ -74,7 +76,17 @@ fn main() {
     if env::var_os(DEBUG_VARIABLE).is_some() {
         build.flag("-DSQLITE_DEBUG").opt_level_str("g");
     }
+    println!("cargo:rerun-if-env-changed={SANITIZER_VARIABLE}");
+    let has_sanitizers = env::var_os(SANITIZER_VARIABLE).is_some();
+    if has_sanitizers {
+        // A lookaside allocation has no guard bytes.
+        build.flag("-DSQLITE_OMIT_LOOKASIDE");
+        build.flag("-fsanitize=address,undefined").flag("-fno-sanitize-recover=all");
+    }
     build.compile("lazypage_sqlite3");
+    if has_sanitizers {
+        println!("cargo:rustc-link-lib=asan\ncargo:rustc-link-lib=ubsan");
+    }
 }
 
 /// Returns the name declared by each line of `amalgamation` that starts with `SQLITE_API`.

@@ -133,6 +133,7 @@ impl Transaction {
             sandbox.is_none() || matches!(options.mode, RunMode::Plain | RunMode::Replay);
         let local_time = LocalTime::new(&script.time_zone, script.time_ms, has_fallback);
         session.handle.callbacks.local_time.replace(local_time);
+        session.handle.clear_unknown_counters();
         if let Some(token) = script.based_on.as_ref().filter(|_| !options.skip_read_token_check) {
             verify_read_token(session, token, explains_conflicts)?;
         }

@@ -42,6 +42,7 @@ static int lazypageHasOverflowPage(BtCursor *cursor) {
 /* Sets `rowid` and returns 1 if `cursor` stands on a row. It reads no page. */
 static int lazypageReadCursorRowid(sqlite3 *db, VdbeCursor *cursor, i64 *rowid) {
   BtCursor *btree_cursor = cursor->uc.pCursor;
+  if (cursor->nullRow) return 0;
   if (cursor->deferredMoveto) {
     *rowid = cursor->movetoTarget;
     return 1;
@@ -56,17 +57,45 @@ static int lazypageReadCursorRowid(sqlite3 *db, VdbeCursor *cursor, i64 *rowid) 
          sqlite3VdbeIdxRowid(db, btree_cursor, rowid) == SQLITE_OK;
 }
 
+/* Returns the cursor `index` of `vdbe` if it only reads a b-tree of the main database, or else 0. */
+static VdbeCursor *lazypageFindReadCursor(Vdbe *vdbe, int index) {
+  VdbeCursor *cursor = vdbe->apCsr[index];
+  if (cursor == 0 || cursor->eCurType != CURTYPE_BTREE || cursor->isEphemeral) return 0;
+  return cursor->iDb != 0 || (cursor->uc.pCursor->curFlags & BTCF_WriteFlag) ? 0 : cursor;
+}
+
+/* Removes each cursor from the mask that does not stand on the rowid of the row that is being buffered. */
+static void lazypageCheckBufferedRow(Vdbe *vdbe, const Op *op) {
+  Mem *mask = &vdbe->aMem[vdbe->lazypageCursorMaskRegister];
+  const Mem *value = &vdbe->aMem[op->p1];
+  u64 matches = 0;
+  int index;
+  for (index = 0; op->p1 && (value->flags & MEM_Int) && mask->u.i && index < MIN(vdbe->nCursor, 64); index++) {
+    VdbeCursor *cursor = lazypageFindReadCursor(vdbe, index);
+    i64 rowid;
+    if (cursor && lazypageReadCursorRowid(vdbe->db, cursor, &rowid) && rowid == value->u.i) {
+      matches |= (u64)1 << index;
+    }
+  }
+  mask->u.i &= (i64)matches;
+}
+
 typedef void (*lazypage_cursor_visitor)(void *context, unsigned int root_page, sqlite3_int64 rowid);
 
-/* Visits the current row of each read cursor on the main database. The preupdate hook must be running. */
+/*
+** Visits the rows on which the read cursors stood when the SELECT produced the inserted row. The preupdate
+** hook must be reporting the statement's own insert.
+*/
 void lazypage_sqlite3_visit_current_rows(sqlite3 *db, lazypage_cursor_visitor visit, void *context) {
   Vdbe *vdbe = db->pPreUpdate->v;
-  int index;
+  int index, mask_register = vdbe->pFrame ? 0 : vdbe->lazypageCursorMaskRegister;
   for (index = 0; index < vdbe->nCursor; index++) {
-    VdbeCursor *cursor = vdbe->apCsr[index];
-    i64 rowid;
-    if (cursor == 0 || cursor->eCurType != CURTYPE_BTREE || cursor->isEphemeral) continue;
-    if (cursor->iDb != 0 || cursor->nullRow || (cursor->uc.pCursor->curFlags & BTCF_WriteFlag)) continue;
-    if (lazypageReadCursorRowid(db, cursor, &rowid)) visit(context, cursor->pgnoRoot, rowid);
+    VdbeCursor *cursor = lazypageFindReadCursor(vdbe, index);
+    i64 rowid = db->pPreUpdate->iKey2;
+    if (cursor == 0) continue;
+    if (mask_register ? index < 64 && ((u64)vdbe->aMem[mask_register].u.i >> index & 1)
+                      : lazypageReadCursorRowid(db, cursor, &rowid)) {
+      visit(context, cursor->pgnoRoot, rowid);
+    }
   }
 }

@@ -21,8 +21,23 @@ static int lazypage_ignore_foreign_keys(Vdbe *p){
   return lazypage_get_main_tree(p->db)->hasSkippedForeignKey;
 }
 
+/* Makes the function of `pContext` fail like a page miss if `counter` is unknown. Returns whether it is. */
+static int lazypage_refuse_counter(sqlite3_context *pContext, int counter){
+  sqlite3 *db = sqlite3_context_db_handle(pContext);
+  if( !(db->lazypageUnknownCounters & counter) ) return 0;
+  lazypage_control_file(lazypage_get_main_tree(db), LAZYPAGE_FCNTL_REPORT_UNKNOWN, 0);
+  sqlite3_result_error_code(pContext, SQLITE_IOERR_READ);
+  return 1;
+}
+
+/* Starts a script, which sets all counters. */
+void lazypage_sqlite3_clear_unknown_counters(sqlite3 *db){
+  db->lazypageUnknownCounters = 0;
+}
+
 /* Tells the VFS that writes to the table `zName` have been skipped. */
 static void lazypage_report_skipped_table(sqlite3 *db, const char *zName){
+  db->lazypageUnknownCounters |= LAZYPAGE_COUNTER_TOTAL;
   lazypage_control_file(lazypage_get_main_tree(db), LAZYPAGE_FCNTL_SKIP_TABLE, (void*)zName);
 }
 

@@ -99,3 +99,9 @@ void lazypage_sqlite3_visit_ordering_columns(sqlite3_stmt *statement,
 int lazypage_sqlite3_keeps_failed_changes(sqlite3_stmt *statement) {
   return ((Vdbe *)statement)->errorAction == OE_Fail;
 }
+
+/* Returns whether SQLite has a function with the lowercase `name`. */
+int lazypage_sqlite3_is_builtin_function(const char *name) {
+  if (sqlite3_initialize() != SQLITE_OK) return 1;
+  return sqlite3FunctionSearch(SQLITE_FUNC_HASH((u8)name[0], sqlite3Strlen30(name)), name) != 0;
+}

@@ -4,7 +4,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::ffi::{CString, c_int, c_void};
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -20,6 +20,10 @@ use crate::{Handle, ValueRef, ffi};
 /// SQLite's limits on a function.
 const MAX_NAME_BYTES: usize = 255;
 const MAX_ARGUMENT_COUNT: i32 = 1000;
+
+unsafe extern "C" {
+    fn lazypage_sqlite3_is_builtin_function(name: *const c_char) -> c_int;
+}
 
 /// The state of one evaluation of an aggregate function.
 pub trait Aggregate {
@@ -89,6 +93,17 @@ impl UserDefinitions {
             None => self.collations.remove(&name),
         };
         Ok(())
+    }
+
+    /// Returns one of these functions or collations that has the name of a built-in one.
+    pub fn find_builtin_name(&self) -> Option<String> {
+        // SAFETY: `name` is NUL-terminated.
+        let is_builtin =
+            |name: &&CString| unsafe { lazypage_sqlite3_is_builtin_function(name.as_ptr()) } != 0;
+        let collations = (self.collations.keys())
+            .filter(|name| [c"binary", c"nocase", c"rtrim"].contains(&name.as_c_str()));
+        let functions = self.functions.keys().map(|(name, _)| name).filter(is_builtin);
+        functions.chain(collations).next().map(|name| name.to_string_lossy().into_owned())
     }
 
     /// Returns whether it has the collation or function `name`.

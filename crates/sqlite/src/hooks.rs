@@ -76,6 +76,7 @@ unsafe extern "C" {
     #[cfg(not(target_family = "wasm"))]
     fn lazypage_sqlite3_reset_virtual_tables(db: *mut ffi::sqlite3) -> c_int;
     fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
+    fn lazypage_sqlite3_clear_unknown_counters(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
 
@@ -207,6 +208,12 @@ impl Handle {
                 total_changes: ffi::total_changes64(self.raw),
             }
         }
+    }
+
+    /// Lets SQL read the counters again that a skipped write of an earlier script has made unknown.
+    pub fn clear_unknown_counters(&self) {
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_clear_unknown_counters(self.raw) };
     }
 
     pub fn set_counters(&self, counters: Counters) {

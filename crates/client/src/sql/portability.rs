@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result, bail,
+    Error, ErrorKind, Result, bail,
     script::{ReadToken, Script, Statement},
 };
 
@@ -76,12 +76,30 @@ impl Replica {
         if may_fetch {
             self.ensure_snapshot_for(None)?;
         }
-        let view = match self.engine.open_view() {
-            // Without a snapshot, the write itself decides whether it can be queued.
-            Err(error) if error.kind == ErrorKind::NotResident => return Ok(None),
-            view => view?,
+        let open_session = || {
+            let mut session = Session::open(&self.engine, self.engine.open_view()?, may_fetch)?;
+            // Compiling a query loads the schema.
+            session.get_connection().list_column_origins("SELECT 1 FROM sqlite_schema")?;
+            Ok::<_, Error>(session)
         };
-        let mut session = Session::open(&self.engine, view, may_fetch)?;
+        let mut session = match (open_session(), definitions.find_builtin_name()) {
+            (Ok(session), _) => session,
+            (Err(mut error), Some(name)) => {
+                error.message = format!(
+                    "the application has replaced {name}, so the write needs the schema, which \
+                     shows whether an index or a constraint uses it: {}",
+                    error.message
+                );
+                return Err(error);
+            }
+            // The write itself decides whether it can be queued.
+            (Err(error), None)
+                if error.kind == ErrorKind::NotResident || error.is_from_page_source =>
+            {
+                return Ok(None);
+            }
+            (Err(error), None) => return Err(error),
+        };
         let texts = statements.into_iter().map(|statement| &*statement.sql);
         session.get_connection().find_replaced_builtin(texts, definitions)
     }

@@ -315,6 +315,42 @@ fn forgotten_write_includes_the_cascades_that_its_pragma_enables() {
     }
 }
 
+#[test]
+fn counter_after_a_skipped_write_is_exact_or_not_resident() {
+    let mut template = Database::create("NONE");
+    let setup_sql = "CREATE TABLE counter (value); INSERT INTO counter VALUES (0);
+        CREATE TABLE visit (id INTEGER PRIMARY KEY);
+        CREATE TRIGGER close_jobs AFTER INSERT ON visit WHEN new.id = 7
+            BEGIN UPDATE job SET status = 'done' WHERE owner = 3; END;
+        CREATE TRIGGER index_visit AFTER INSERT ON visit WHEN new.id = 8 BEGIN
+            INSERT OR IGNORE INTO search (rowid, text) VALUES (1, 'again');
+            UPDATE counter SET value = 10 * changes();
+        END;
+        REPLACE INTO search (rowid, text) VALUES (1, 'first')";
+    template.run_sql(setup_sql).unwrap();
+    let pins = ["SELECT * FROM counter", "SELECT * FROM visit", "SELECT * FROM search('absent')"];
+    for write in [
+        "INSERT INTO visit VALUES (7)",
+        "INSERT INTO visit VALUES (8)",
+        "INSERT OR IGNORE INTO search (rowid, text) VALUES (1, 'again')",
+    ] {
+        for counter in ["changes", "total_changes", "last_insert_rowid"] {
+            let mut complete = template.fork_database();
+            let mut device = complete.create_device(&pins, || false);
+            let sql = format!("{write}; SELECT {counter}(), value FROM counter");
+            let expected = complete.run_sql(&sql).unwrap();
+            match device.run_sql(&sql) {
+                Ok(rows) => assert_eq!(rows, expected, "{sql}"),
+                Err(error) => {
+                    assert_eq!(error.kind, ErrorKind::NotResident, "{sql}");
+                    assert!(counter == "total_changes" || !write.ends_with("(7)"), "{sql}");
+                }
+            }
+            assert!(device.run_sql(&format!("SELECT {counter}()")).is_ok(), "{sql}");
+        }
+    }
+}
+
 /// `.ci/checks/sqlite-assertions` sets the variable. Every other build must lack the slow assertions.
 #[test]
 fn sqlite_has_assertions_only_on_request() {

@@ -96,6 +96,13 @@ fn rebuild_keeps_only_the_rows_that_it_copies_with_their_rowids() {
             INSERT INTO job {copy}; DROP TABLE old_job"
         );
         check_lists(&[(&create_first, expected), (&rename_first, expected)]);
+        // SQLite buffers the SELECT for a trigger and for RETURNING. Only supplied rowids are then copies.
+        let trigger = "CREATE TRIGGER audit BEFORE INSERT ON new_job BEGIN SELECT 1; END; INSERT";
+        let with_trigger = create_first.replace("INSERT", trigger);
+        let with_returning = create_first.replace("; DROP", " RETURNING id; DROP");
+        if !source.ends_with("NULL, name FROM job WHERE id < 4") {
+            check_lists(&[(&with_trigger, expected), (&with_returning, expected)]);
+        }
     }
 }
 
