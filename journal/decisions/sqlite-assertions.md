@@ -20,3 +20,7 @@ called the other's, and every partial-write test aborted. A variable of `build.r
 ## The version
 The patches use private fields, and a Rust application does not inherit `Cargo.lock`. The manifest now requires exactly `libsqlite3-sys` 0.41.0.
 The patch program also refuses any source but 3.55.0, which covers the browser's. A copy of the amalgamation in the repository would do the same, with over 250,000 lines.
+
+## Sanitizers
+With `LAZYPAGE_SQLITE_SANITIZE=1`, the same check also compiles the private SQLite with AddressSanitizer and UndefinedBehaviorSanitizer, and without
+its lookaside allocator. It is several times slower, so it runs before a release and not in CI. An independent test had found a read before a trigger's program that way (K492).
