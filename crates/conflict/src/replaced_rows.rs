@@ -171,9 +171,7 @@ impl<'a> Refusals<'a> {
         // Each row is accepted as of its own insert, so that any later replacement still counts.
         let mut accepted = BTreeMap::<Lsn, TableRowids>::new();
         let mut add_rowids = |table: &str, rowids, fate| {
-            if let RowFate::Replaced(lsn) | RowFate::PossiblyReplaced(lsn) = fate
-                && lsn < Lsn::MAX
-            {
+            if let RowFate::Replaced(lsn) | RowFate::PossiblyReplaced(lsn) = fate {
                 let tables = accepted.entry(lsn).or_default();
                 tables.entry(table.to_owned()).or_default().insert_range(rowids);
             }
@@ -194,6 +192,13 @@ impl<'a> Refusals<'a> {
                 for named in named.filter(|named| named.table.eq_ignore_ascii_case(table)) {
                     add_rowids(table, named.rowids.clone(), named.fate);
                 }
+            }
+        }
+        // No commit has replaced a row that was read in another history, so the basis drops it.
+        for (table, rowids) in accepted.remove(&Lsn::MAX).unwrap_or_default() {
+            let tables = basis.iter_mut().flat_map(|basis| &mut basis.rowids);
+            for (_, read) in tables.filter(|(name, _)| name.eq_ignore_ascii_case(&table)) {
+                rowids.iter_ranges().for_each(|range| read.remove_range(range));
             }
         }
         for (lsn, rowids) in accepted {

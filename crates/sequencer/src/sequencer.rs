@@ -152,11 +152,13 @@ impl<J, W: Waiter> Sequencer<J, W> {
     }
 
     /// Returns the entry of the write that has the turn. Fails if the sequencer has failed.
-    pub fn build_entry(&self, effect: Effect) -> Result<Entry> {
+    ///
+    /// `time_ms` is the current Unix time. The write may have waited for others that arrived later.
+    pub fn build_entry(&self, effect: Effect, time_ms: u64) -> Result<Entry> {
         let turn = self.turn.as_ref().expect("a write has the turn");
         assert!(!turn.has_entry, "a turn makes one entry");
         self.get_applied_count()?;
-        let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
+        let Submission { transaction_id, digest, ref device, .. } = turn.submission;
         let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
         let (mut key_list, mut catalog_changes) = (None, Vec::new());
         let mut numbers = RowidSet::default();

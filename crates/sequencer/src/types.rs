@@ -69,8 +69,6 @@ pub struct Submission {
     pub digest: Digest,
     /// The device named in the token. Devices get equal shares of the volume's time.
     pub device: String,
-    /// The Unix time for the outcome record.
-    pub time_ms: u64,
     /// The number of applied writes among which `transaction_id` was not found.
     pub searched_count: u64,
     /// Whether that lookup also covered the records from before the write's stated creation.

@@ -46,7 +46,6 @@ impl Driver {
             transaction_id: TransactionId(self.write_count.to_le_bytes()),
             digest: Digest::default(),
             device: device.into(),
-            time_ms: 0,
             searched_count: self.sequencer.get_applied_count().unwrap_or(0),
             has_searched_all_layers: false,
             is_undated: false,
@@ -79,7 +78,7 @@ impl Driver {
             keys: Default::default(),
             rows: Default::default(),
         };
-        let entry = self.sequencer.build_entry(effect).unwrap();
+        let entry = self.sequencer.build_entry(effect, 0).unwrap();
         self.sequencer.handle_proposed(entry.transition.clone());
         entry
     }
@@ -154,7 +153,7 @@ fn failure_leaves_pending_running_and_queued_writes_undecided() {
     driver.sequencer.handle_failure(error.clone());
     assert_eq!(driver.take_notifications(), [("pending", Notification::Failed(error.clone()))]);
     let effect = Effect::Unchanged(Default::default());
-    assert_eq!(driver.sequencer.build_entry(effect), Err(error.clone()));
+    assert_eq!(driver.sequencer.build_entry(effect, 0), Err(error.clone()));
     driver.sequencer.finish_turn(false, Time::ZERO);
     assert_eq!(driver.run_step(Duration::ZERO), Step::Fail("queued", error));
 }

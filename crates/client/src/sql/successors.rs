@@ -44,6 +44,7 @@ impl Engine {
         }
         for basis in token.queries.iter_mut().filter_map(|query| query.basis.as_mut()) {
             basis.view = ViewLsn::At(view.snapshot.id.lsn);
+            basis.volume_id = Some(view.snapshot.volume_id);
             let last_sequence = view.progress.last_sequence;
             if last_sequence > 0 {
                 let keys = list_relied_keys(&basis.rowids);

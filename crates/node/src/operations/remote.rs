@@ -18,6 +18,8 @@ use crate::{
 
 /// Enough to aggregate several gigabytes. Such a query runs in a worker of low priority.
 const MAX_QUERY_CPU_TIME: Duration = Duration::from_secs(30);
+/// The cluster version from which a node's read tokens name their volume.
+const TOKEN_VOLUME_ID_CLUSTER_VERSION: u32 = 5;
 
 /// Sends `Snapshot` and `Rows`. The snapshot has every commit that was acknowledged before the call.
 pub async fn run_query(context: &Context<'_>, volume: &VolumeRef, script: &Script) -> Result<()> {
@@ -45,8 +47,11 @@ pub async fn run_query(context: &Context<'_>, volume: &VolumeRef, script: &Scrip
     let Some((statements, mut read_token)) = output.read.map(|read| *read) else {
         bail!(Internal, "the SQL worker has returned no rows for a query");
     };
+    // A node of release 0.4.0 refuses the text of a token that has the id.
+    let has_id = context.shard.has_cluster_version(TOKEN_VOLUME_ID_CLUSTER_VERSION);
     for basis in read_token.queries.iter_mut().filter_map(|query| query.basis.as_mut()) {
         basis.view = ViewLsn::At(info.id.lsn);
+        basis.volume_id = has_id.then_some(info.volume_id);
     }
     let rows = QueryRows { statements, read_token, ..QueryRows::default() };
     let frame = context.memory.charge_frames(encode_frame(&Frame::Rows(Box::new(rows)))?)?;

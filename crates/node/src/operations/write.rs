@@ -24,7 +24,7 @@ use lazypage_shard::VolumeHead;
 
 use super::{Context, pages::prepare_pages};
 use crate::sequencer::{
-    Action, Decision, PreparedPages, RecordingGuard, Sequencer, TurnResult, WriteView,
+    Action, Decision, PreparedPages, RecordingGuard, Sequencer, TokenBasis, TurnResult, WriteView,
     find_token_conflict,
 };
 
@@ -122,7 +122,7 @@ impl<'a> Writer<'a> {
         ticket: Option<TicketUse>,
         required_lsn: Option<Lsn>,
     ) -> Result<Option<Decision>> {
-        let Context { node, shard, claims, .. } = self.context;
+        let Context { shard, claims, .. } = self.context;
         // The first write of a request is never refused for the memory of outcomes.
         self.context.memory.add_result_bytes(self.uncharged_bytes.swap(0, Relaxed))?;
         loop {
@@ -140,7 +140,6 @@ impl<'a> Writer<'a> {
                 transaction_id: reference.id,
                 digest,
                 device: claims.device.clone(),
-                time_ms: node.clock.read_time_ms(),
                 searched_count: lookup.outcome_count,
                 has_searched_all_layers: reference.is_supplied,
                 user_version,
@@ -288,7 +287,8 @@ impl<'a> Writer<'a> {
         let mut bases = Vec::new();
         for (index, basis) in &commit.token_bases {
             basis.check_size()?;
-            bases.push((*index, basis));
+            // Pages have no time of their queries, so a basis without a volume id counts as current.
+            bases.push(TokenBasis { query_index: *index, basis, time_ms: u64::MAX });
         }
         match find_token_conflict(&self.sequencer, bases).await? {
             Some(conflict) => {

@@ -32,7 +32,7 @@ use tokio::sync::oneshot;
 pub use self::{
     recording_locks::{RecordingGuard, RecordingLocks},
     registry::Sequencers,
-    row_check::{RowCheck, UncheckedRun, Verdict, WriteView, find_token_conflict},
+    row_check::{RowCheck, TokenBasis, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
 use crate::{blocking::ThreadPermit, clock::Clock, sandbox::InlineRunner};

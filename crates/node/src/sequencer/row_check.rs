@@ -9,9 +9,9 @@ use lazypage_core::{
     Error, Lsn, Result, TransactionId,
     script::{
         Conflict, ConflictKind, FateMap, ReplacedRows, ReuseCheck, RowBasis, RowFate, RowFates,
-        RowOrigin, RowSource, Script, TableRowids, ViewLsn,
+        RowOrigin, RowSource, RowidSet, Script, TableRowids, ViewLsn,
     },
-    wire::WriteRef,
+    wire::{HistoryPosition, WriteRef},
 };
 use parking_lot::Mutex;
 
@@ -156,19 +156,50 @@ fn name_replaced_rows(named: &mut Vec<ReplacedRows>, tables: &BTreeMap<String, F
     }
 }
 
-/// Returns the conflict of the first query of a read token that has read a replaced row. Each of
-/// `bases` has the index of its query.
+/// The rows of one query of a read token.
+pub struct TokenBasis<'a> {
+    pub query_index: u32,
+    pub basis: &'a RowBasis,
+    /// The Unix time of the query. It tells the history of a basis without a volume id.
+    pub time_ms: u64,
+}
+
+impl TokenBasis<'_> {
+    /// Returns whether its snapshot is provably in the history of the volume of `sequencer`.
+    fn is_in_history(&self, sequencer: &Sequencer) -> Result<bool> {
+        let (current_id, volume_id) =
+            (sequencer.get_head().snapshot.volume_id, self.basis.volume_id);
+        match self.basis.find_last_lsn().filter(|_| volume_id != Some(current_id)) {
+            Some(lsn) => {
+                let position = HistoryPosition { lsn, volume_id, time_ms: self.time_ms };
+                sequencer.shard.includes_position(current_id, position)
+            }
+            None => Ok(true),
+        }
+    }
+}
+
+/// Returns the conflict of the first query of a read token that has read a replaced row. Each row that
+/// was read in another history counts as replaced, at `Lsn::MAX`.
 pub async fn find_token_conflict(
     sequencer: &Sequencer,
-    bases: Vec<(u32, &RowBasis)>,
+    bases: Vec<TokenBasis<'_>>,
 ) -> Result<Option<Conflict>> {
     let keys = &KeyLookup::new(sequencer);
-    for (statement_index, basis) in bases {
+    for token_basis in bases {
+        let TokenBasis { query_index: statement_index, basis, .. } = token_basis;
         let view = create_view(basis, &WriteView::default(), Vec::new());
-        if view.find_uniform_fate(sequencer).is_some() {
+        let mut tables = if !token_basis.is_in_history(sequencer)? {
+            let replace_rows = |(table, rowids): (&String, &RowidSet)| {
+                let fates = rowids.iter_ranges().map(|range| (range, RowFate::Replaced(Lsn::MAX)));
+                (table.clone(), fates.collect())
+            };
+            basis.rowids.iter().map(replace_rows).collect()
+        } else if view.find_uniform_fate(sequencer).is_some() {
             continue;
-        }
-        let mut tables = find_all_fates(keys, &view, &basis.rowids).await?;
+        } else {
+            find_all_fates(keys, &view, &basis.rowids).await?
+        };
         tables
             .retain(|_, fates| fates.iter().any(|(_, fate)| matches!(fate, RowFate::Replaced(_))));
         if let Some(table) = tables.keys().next().cloned() {
@@ -196,12 +227,18 @@ impl RowCheck {
         fates
     }
 
-    /// Lists the bases of the read token, each with the index of its query.
-    fn list_token_bases(&self) -> Vec<(u32, &RowBasis)> {
+    /// Lists the bases of the read token.
+    fn list_token_bases(&self) -> Vec<TokenBasis<'_>> {
         let queries = self.script.based_on.iter().flat_map(|token| &token.queries);
         (0..)
             .zip(queries)
-            .filter_map(|(index, query)| Some((index, query.basis.as_deref()?)))
+            .filter_map(|(query_index, query)| {
+                Some(TokenBasis {
+                    query_index,
+                    basis: query.basis.as_deref()?,
+                    time_ms: query.time_ms,
+                })
+            })
             .collect()
     }
 

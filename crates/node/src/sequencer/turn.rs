@@ -284,16 +284,8 @@ impl Turn {
         let (term, volume_id) = (sequencer.term, self.head.snapshot.volume_id);
         // No failure can be reported between the machine's check and the proposal.
         let (outcome, head, result) = sequencer.update_machine(|machine, _| {
-            let Entry {
-                base,
-                base_outcome_count,
-                user_version,
-                is_undated,
-                mut record,
-                transition,
-            } = machine.build_entry(effect)?;
-            // The write may have waited for others that arrived later.
-            record.time_ms = sequencer.clock.read_time_ms();
+            let Entry { base, base_outcome_count, user_version, is_undated, record, transition } =
+                machine.build_entry(effect, sequencer.clock.read_time_ms())?;
             let outcome = record.outcome.clone();
             let proposal = WriteProposal {
                 term,

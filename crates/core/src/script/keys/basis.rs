@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{RowidSet, TableRowids};
-use crate::{Lsn, Result, TransactionId, limits::check_limit, script::Rows};
+use crate::{
+    Lsn, Result, TransactionId, VolumeId, format::Optional, limits::check_limit, script::Rows,
+};
 
 /// The limit on [`RowBasis::origins`].
 pub const MAX_ROW_ORIGIN_COUNT: usize = 4096;
@@ -18,9 +20,22 @@ pub struct RowBasis {
     /// The rows that are newer than `view`.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub origins: Vec<RowOrigin>,
+    /// For a read token, the volume whose snapshot `view` is. The tokens of release 0.4.0 lack it.
+    #[serde(with = "Optional::<3>")]
+    pub volume_id: Option<VolumeId>,
 }
 
 impl RowBasis {
+    /// Returns the latest snapshot that it refers to, if it states its view.
+    pub fn find_last_lsn(&self) -> Option<Lsn> {
+        let ViewLsn::At(view_lsn) = self.view else { return None };
+        let accepted_lsns = self.origins.iter().filter_map(|origin| match origin.source {
+            RowSource::Snapshot(lsn) => Some(lsn),
+            RowSource::Write(_) => None,
+        });
+        Some(accepted_lsns.fold(view_lsn, Lsn::max))
+    }
+
     /// Refuses more than [`MAX_ROW_ORIGIN_COUNT`] origins.
     pub fn check_size(&self) -> Result<()> {
         check_limit("the number of row origins", self.origins.len(), MAX_ROW_ORIGIN_COUNT)
