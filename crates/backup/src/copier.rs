@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -29,6 +32,8 @@ const CAPTURES_IN_FLIGHT: usize = 8;
 pub trait ClusterSource: Send + Sync + 'static {
     /// Sends [`BackupOperation::Identify`].
     fn identify_cluster(&self) -> Result<ClusterIdentity>;
+    /// Returns the Unix time of a node, unless it is of release 0.4.0.
+    fn read_node_time_ms(&self) -> Result<Option<u64>>;
     /// Sends `operation`, and returns the concatenation of its `Bytes` replies.
     fn read_bytes(&self, operation: BackupOperation) -> Result<Bytes>;
     /// Returns the names of the revoked devices.
@@ -53,6 +58,8 @@ pub(crate) struct Copier {
     /// For a cluster that continues the backup from which it is restored, the digest of the held state
     /// of each shard. Otherwise empty.
     held_states: Vec<Digest>,
+    /// How far this machine's clock was ahead of a node's at the last comparison, or 0.
+    clock_lead_ms: AtomicU64,
     limiter: CopyLimiter,
     capture_permits: Semaphore,
 }
@@ -64,15 +71,31 @@ impl Copier {
         progress: Arc<BackupProgress>,
         held_states: Vec<Digest>,
     ) -> Result<Self> {
-        Ok(Self {
+        let copier = Self {
             held_states,
+            clock_lead_ms: AtomicU64::new(0),
             stored_objects: Mutex::new(repository.list_objects(None).await?),
             limiter: CopyLimiter::new(TOTAL_UNIT_COUNT),
             capture_permits: Semaphore::new(CAPTURES_IN_FLIGHT),
             cluster,
             repository,
             progress,
-        })
+        };
+        copier.compare_clocks().await.map(|()| copier)
+    }
+
+    /// Measures how far this machine's clock is ahead of a node's.
+    pub async fn compare_clocks(&self) -> Result<()> {
+        let (cluster, own_ms) = (self.cluster.clone(), read_time_ms());
+        let node_ms = run_blocking(move || cluster.read_node_time_ms()).await?;
+        self.clock_lead_ms.store(own_ms.saturating_sub(node_ms.unwrap_or(own_ms)), Relaxed);
+        Ok(())
+    }
+
+    /// Returns the earlier of this machine's Unix time and the node's. So one clock that is ahead neither
+    /// expires a point early nor hides the lag.
+    pub fn read_earlier_time_ms(&self) -> u64 {
+        read_time_ms().saturating_sub(self.clock_lead_ms.load(Relaxed))
     }
 
     async fn read_bytes(&self, operation: BackupOperation) -> Result<Bytes> {
@@ -113,7 +136,7 @@ impl Copier {
 
     async fn capture_shard(&self, shard_id: u32, known_version: Option<Digest>) -> Result<Capture> {
         let _permit = self.capture_permits.acquire().await;
-        let time_ms = read_time_ms();
+        let time_ms = self.read_earlier_time_ms();
         let reply =
             self.read_bytes(BackupOperation::CaptureShard { shard_id, known_version }).await?;
         let (version, state) = (reply.split_first_chunk())

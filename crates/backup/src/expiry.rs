@@ -25,7 +25,12 @@ const HOUR_MS: u64 = 60 * 60 * 1000;
 fn select_expired(points: &[RestorePoint], now_ms: u64, retention_ms: u64) -> BTreeSet<u64> {
     let get_age_ms = |next: &RestorePoint| now_ms.saturating_sub(next.created_at_ms);
     let pairs = points.iter().zip(points.iter().skip(1));
-    let old_count = pairs.clone().take_while(|(_, next)| get_age_ms(next) >= retention_ms).count();
+    // A point from the future is as old as its successors.
+    let is_old = |next: &RestorePoint| get_age_ms(next) >= retention_ms;
+    let expirable =
+        points.iter().skip(1).take_while(|next| is_old(next) || next.created_at_ms > now_ms);
+    let old_count =
+        Vec::from_iter(expirable).into_iter().rposition(is_old).map_or(0, |index| index + 1);
     // The oldest point stays, since each change of it costs a listing of all objects.
     let thinned = pairs.skip(old_count + 1).filter(|(point, next)| {
         get_age_ms(next) >= HOUR_MS
@@ -131,6 +136,16 @@ mod tests {
             is_discontinuous: false,
             id: 0,
         }
+    }
+
+    #[test]
+    fn point_from_the_future_expires_with_its_successor() {
+        let points = [10, 900, 30, 40, 800].into_iter().zip(1..);
+        let points =
+            Vec::from_iter(points.map(|(time_ms, sequence)| build_point(sequence, time_ms, 0)));
+        assert_eq!(select_expired(&points, 50, 25), [].into());
+        assert_eq!(select_expired(&points, 50, 15), [1, 2].into());
+        assert_eq!(select_expired(&points, 50, 5), [1, 2, 3].into());
     }
 
     proptest! {

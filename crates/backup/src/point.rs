@@ -12,14 +12,14 @@ pub fn read_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// What one restore needs. Its times are Unix times on the clock of `backup run`.
+/// What one restore needs. Its times are Unix times, by the earlier of the clocks of `backup run` and a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestorePoint {
     /// Ascending from 1.
     pub sequence: u64,
     /// The cluster that it is a copy of.
     pub cluster: ClusterIdentity,
-    /// It has no commit from after this time.
+    /// It has no commit from after this time, also by the clocks that have dated those commits.
     pub created_at_ms: u64,
     pub(crate) shards: Vec<ShardEntry>,
     /// The blob with the names of the revoked devices.

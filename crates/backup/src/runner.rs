@@ -27,7 +27,6 @@ use crate::{
     copier::{Capture, Copier},
     expiry::Expiry,
     point::{PointObjects, ShardEntry},
-    read_time_ms,
     repository::{READS_IN_FLIGHT, convert_join_error, get_objects_prefix, run_blocking},
     retention::RETENTION_PREFIX,
     state_codec::compress_state,
@@ -371,10 +370,15 @@ impl Runner {
         self.revocations = Some((revoked_devices, revocations.clone()));
         // A listed object may come from a process that was killed before its fsync.
         repository.sync_prefixes(prefixes).await?;
+        copier.compare_clocks().await?;
+        let now_ms = copier.read_earlier_time_ms();
+        // The clock may have jumped ahead before a capture.
+        self.shards.iter_mut().for_each(|it| it.entry.time_ms = it.entry.time_ms.min(now_ms));
+        let summaries = self.shards.iter().filter_map(|shard| shard.summary.as_ref());
         let point = RestorePoint {
             sequence,
             cluster: self.cluster,
-            created_at_ms: read_time_ms(),
+            created_at_ms: summaries.map(|it| it.last_command_time_ms).fold(now_ms, u64::max),
             shards: self.shards.iter().map(|shard| shard.entry.clone()).collect(),
             revocations,
             is_discontinuous,
@@ -393,8 +397,14 @@ impl Runner {
         let (copier, retention) = (self.copier.clone(), self.options.retention);
         self.expiry_task.spawn(async move {
             let Copier { repository, stored_objects, .. } = &*copier;
-            let result =
-                expiry.delete_expired(repository, stored_objects, retention, read_time_ms()).await;
+            let result = expiry
+                .delete_expired(
+                    repository,
+                    stored_objects,
+                    retention,
+                    copier.read_earlier_time_ms(),
+                )
+                .await;
             (expiry, result)
         });
     }

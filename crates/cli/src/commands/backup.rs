@@ -102,6 +102,11 @@ impl ClusterSource for Cluster {
         identity.ok_or_else(|| error!(Internal, "the reply lacks the cluster's identity"))
     }
 
+    fn read_node_time_ms(&self) -> lazypage_core::Result<Option<u64>> {
+        let reply = self.0.run_backup_step::<Value>(BackupOperation::Identify)?.pop();
+        Ok(reply.and_then(|reply| reply["time_ms"].as_u64()))
+    }
+
     fn read_bytes(&self, operation: BackupOperation) -> lazypage_core::Result<Bytes> {
         self.0.read_backup_bytes(operation).map(Bytes::from)
     }

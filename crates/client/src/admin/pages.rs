@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ContentDigest, Lsn, PageContent, PageIndex, PageSet, Result, SnapshotId,
-    TransactionId, VolumeId, bail,
+    CompressedPage, ContentDigest, ErrorKind, Lsn, PageContent, PageIndex, PageSet, Result,
+    SnapshotId, TransactionId, VolumeId, bail,
     limits::{MAX_CHUNK_BYTES, MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit},
     wire::{
         Chunk, Exchange, Frame, Operation, PageCommit, Prefetch, SnapshotInfo, VolumeRef, Write,
@@ -126,7 +126,16 @@ impl Admin {
             let missing_count = missing.len();
             let prefetch = Prefetch { pages: missing.clone(), ..Default::default() };
             let operation = Operation::Fetch { lsn: Some(snapshot.id.lsn), prefetch };
-            let frames = self.send_operation(&volume, operation, true)?;
+            let frames = match self.send_operation(&volume, operation, true) {
+                Ok(frames) if read_snapshot_info(&frames)?.id == snapshot.id => frames,
+                Err(error) if error.kind != ErrorKind::SnapshotNotFound => return Err(error),
+                // The nodes have restarted from older disks, which keeps the volume's id.
+                _ => bail!(
+                    VolumeRecreated,
+                    "volume {name:?} has lost its snapshot {}",
+                    snapshot.id.lsn
+                ),
+            };
             for (index, page) in list_full_pages(&frames) {
                 if missing.remove(index) {
                     let offset = (index - indexes.start) as usize * page_size;

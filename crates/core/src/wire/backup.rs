@@ -7,7 +7,7 @@ use crate::Digest;
 /// One step of a backup or of a restore.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BackupOperation {
-    /// Replies `Json` with a [`ClusterIdentity`].
+    /// Replies `Json` with a [`ClusterIdentity`]. Since release 0.5.0, its key `time_ms` has the node's Unix time.
     Identify,
     /// Replies with one `Bytes` that holds the version of the shard's state. Unless that is
     /// `known_version`, further `Bytes` hold the state, with every commit from before the request.

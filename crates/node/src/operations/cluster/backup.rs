@@ -33,7 +33,9 @@ pub async fn run_backup_operation(
             let cluster_id = (node.topology.directory.get_topology().cluster_id)
                 .ok_or_else(|| error!(Unavailable, "the cluster has no id yet"))?;
             let identity = ClusterIdentity { cluster_id: Digest(cluster_id), shard_count };
-            send_json(sink, json!(identity)).await
+            let mut reply = json!(identity);
+            reply["time_ms"] = node.clock.read_time_ms().into();
+            send_json(sink, reply).await
         }
         BackupOperation::CaptureShard { shard_id, .. }
         | BackupOperation::ReadObject { shard_id, .. } => {
