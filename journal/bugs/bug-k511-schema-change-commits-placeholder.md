@@ -14,4 +14,4 @@ in the base do not have. So an index or a rebuild can still copy a stored number
 
 **Cost.** Such a COMMIT decodes its pages once, and only in a volume with `lazypage_sequential_table`. That time was not measured.
 
-**Test.** `extension/schema_change_commits_placeholder`.
+**Tests.** `extension/schema_change_commits_placeholder`, and `test_placeholders.py`.
