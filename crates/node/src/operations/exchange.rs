@@ -25,7 +25,7 @@ use super::{
     Context,
     guards::Guards,
     math_indexes::{claim_math_check, rebuild_math_indexes},
-    outbox::{decide_writes, load_write},
+    outbox::{convert_storage_damage, decide_writes, load_write},
     recording::{
         RecordingBase, Recordings, check_before_recording, commit_without_recording, record_writes,
     },
@@ -121,7 +121,8 @@ pub async fn run_exchange(
                 // A new leader may not have applied it yet.
                 shard.read_barrier().await?;
             }
-            check_ancestor(&shard.open_head(volume_id)?, known).await?;
+            let head = shard.open_head(volume_id)?;
+            check_ancestor(&head, known).await.map_err(convert_storage_damage)?;
         }
         let mut loaded_writes = Vec::with_capacity(writes.len());
         let retry_ages = BTreeMap::from_iter(retry_ages);
@@ -184,7 +185,7 @@ pub async fn run_exchange(
             {
                 let record =
                     record_writes(&writer, &mut loaded_writes, &record_indexes, base, &mut guards);
-                recordings = Box::pin(record).await?;
+                recordings = Box::pin(record).await.map_err(convert_storage_damage)?;
             }
             loaded_writes.drain(..decisions.len());
         }

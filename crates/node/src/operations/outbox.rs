@@ -111,7 +111,7 @@ pub async fn decide_writes(
         dispositions.push((id, get_disposition(&decision)));
         decisions.push((id, decision));
     }
-    decisions
+    decisions.into_iter().map(|(id, it)| (id, it.map_err(convert_storage_damage))).collect()
 }
 
 /// Removes the leading decisions that are no refusals and need not wait for the log any more.
@@ -162,6 +162,15 @@ async fn decide_write(
     }
     let decision = writer.decide_write(reference, digest, &intent, ticket).await?;
     Ok(release_values_after(writer.context, writer.volume_id, value_digests, decision))
+}
+
+/// Makes `error` transient if it is about a missing or damaged object, which can return. A device cancels
+/// its write after `Corrupt`, so that remains only for SQLite's own error on intact pages.
+pub fn convert_storage_damage(error: Error) -> Error {
+    match error.kind == ErrorKind::Corrupt && error.sqlite_code.is_none() {
+        true => Error { kind: ErrorKind::Unavailable, ..error },
+        false => error,
+    }
 }
 
 /// Sends each outcome once it is final. A refusal follows its write's recording, which the device

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, PageContent, PageIndex, PageSize, Result, TransactionId, bail,
+    CompressedPage, Error, PageContent, PageIndex, PageSize, Result, TransactionId, bail, error,
     limits::{MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit},
     script::KeyCoverage,
     wire::{PageCommit, SnapshotInfo},
@@ -102,6 +102,7 @@ fn decode_pages(
     delta_bases: Vec<CompressedPage>,
     page_size: PageSize,
 ) -> Result<(PageChange, Vec<(PageIndex, Bytes)>)> {
+    let reject = |cause: Error| error!(InvalidArgument, "the write is damaged: {}", cause.message);
     let mut delta_bases = delta_bases.into_iter();
     let (mut change, mut uncompressed) = (PageChange::default(), Vec::new());
     for (index, content) in pages {
@@ -109,10 +110,10 @@ fn decode_pages(
             PageContent::Full(page) if page.0.len() > page_size.as_usize() => {
                 bail!(InvalidArgument, "page {index} has {} bytes when compressed", page.0.len())
             }
-            PageContent::Full(page) => (page.decompress(page_size)?, page),
+            PageContent::Full(page) => (page.decompress(page_size).map_err(reject)?, page),
             PageContent::Delta { delta, .. } => {
                 let base = delta_bases.next().unwrap_or_default().decompress(page_size)?;
-                let bytes = delta.apply(&base)?;
+                let bytes = delta.apply(&base).map_err(reject)?;
                 (bytes.clone(), CompressedPage::compress(&bytes))
             }
         };
