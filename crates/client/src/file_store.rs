@@ -3,6 +3,7 @@
 //! Invariant: a file that lazypage did not create is never written. The marker file is created
 //! before all others, and only if none of their names is taken.
 
+mod lock_file;
 pub(crate) mod system;
 
 use std::{
@@ -13,13 +14,13 @@ use std::{
 
 use lazypage_core::{Error, Result, bail, error};
 use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES};
-use same_file::Handle;
+use lock_file::{LockFile, LockRefusal};
 use system::{open_or_create, sync_directory};
 
 /// An empty file, which states that the files named in [`FILE_NAMES`] belong to a replica.
 const MARKER_NAME: &str = "lazypage-replica";
 const LOCK_NAME: &str = "lock";
-/// In a shared directory of a pool, it names the device whose writes the outbox has.
+/// In a directory of a pool, it has the device and the rights of the token whose writes the outbox has.
 pub(crate) const OWNER_NAME: &str = "lazypage-owner";
 /// An empty file, which states that the files named in [`FILE_NAMES`] are being deleted.
 const DELETION_MARKER_NAME: &str = "lazypage-deletion";
@@ -33,7 +34,7 @@ const VERSION_1_MAGIC: [u8; 8] = *b"lazypage";
 #[derive(Debug)]
 pub struct FileStore {
     directory: PathBuf,
-    lock_file: File,
+    _lock_file: LockFile,
     process_id: u32,
     directory_id: u64,
 }
@@ -53,16 +54,18 @@ impl FileStore {
         let mut parents = directory.ancestors().skip(1).take(new_count);
         parents.try_for_each(sync_directory).map_err(add_path)?;
         mark_directory(&directory)?;
-        let lock_file = open_or_create(&directory.join(LOCK_NAME)).map_err(add_path)?;
+        let lock_file = match LockFile::acquire(&directory.join(LOCK_NAME)).map_err(add_path)? {
+            Ok(lock_file) => lock_file,
+            Err(LockRefusal::Locked) => {
+                bail!(ReplicaLocked, "replica {} is already open", directory.display())
+            }
+            Err(LockRefusal::Deleted) => {
+                bail!(ReplicaLocked, "replica {} is being deleted", directory.display())
+            }
+        };
         let directory_id = system::read_file_id(&directory).map_err(add_path)?;
-        if !system::try_lock_file(&lock_file).map_err(add_path)? {
-            bail!(ReplicaLocked, "replica {} is already open", directory.display());
-        }
-        // A deletion unlinks the lock file, and its lock then excludes nobody.
-        if !is_file_at(&lock_file, &directory.join(LOCK_NAME)).map_err(add_path)? {
-            bail!(ReplicaLocked, "replica {} is being deleted", directory.display());
-        }
-        let store = Self { directory, lock_file, directory_id, process_id: std::process::id() };
+        let process_id = std::process::id();
+        let store = Self { directory, _lock_file: lock_file, directory_id, process_id };
         if store.directory.join(DELETION_MARKER_NAME).exists() {
             store.remove_files(&FILE_NAMES).map_err(add_path)?;
             store.remove_files(&[DELETION_MARKER_NAME]).map_err(add_path)?;
@@ -101,10 +104,6 @@ pub(crate) fn resolve_directory(directory: &Path) -> Result<PathBuf> {
     std::path::absolute(directory).map_err(|cause| describe_failure(directory, cause))
 }
 
-fn is_file_at(file: &File, path: &Path) -> io::Result<bool> {
-    Ok(Handle::from_file(file.try_clone()?)? == Handle::from_path(path)?)
-}
-
 /// Creates the marker file in `directory`, unless a file of the replica would replace another one.
 fn mark_directory(directory: &Path) -> Result<()> {
     let has_entry = |name: &str| directory.join(name).symlink_metadata().is_ok();
@@ -139,16 +138,6 @@ fn mark_directory(directory: &Path) -> Result<()> {
     let marker_path = directory.join(MARKER_NAME);
     let result = open_or_create(&marker_path).and_then(|_| sync_directory(directory));
     result.map_err(|cause| describe_failure(&marker_path, cause))
-}
-
-impl Drop for FileStore {
-    fn drop(&mut self) {
-        // Closing is not enough while a child that was forked meanwhile still has the descriptor.
-        // That child, if it drops its copy of the store, must leave the parent's lock alone.
-        if std::process::id() == self.process_id {
-            let _ = system::unlock_file(&self.lock_file);
-        }
-    }
 }
 
 impl DeviceStore for FileStore {

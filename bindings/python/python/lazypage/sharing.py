@@ -18,6 +18,16 @@ _retained_replicas: dict[Hashable, "SharedReplica"] = {}
 _MAX_RETAINED_COUNT = 4096
 
 
+def _replace_lock() -> None:
+    """A thread of the parent, which the child does not have, may hold the lock during a fork."""
+    global _lock
+    _lock = threading.RLock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_replace_lock)
+
+
 class SharedReplica:
     """A replica that is closed with the last of its connections, unless it is retained."""
 
