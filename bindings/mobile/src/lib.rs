@@ -151,7 +151,7 @@ impl Replica {
     pub fn create_connection(&self, mode: Option<WriteMode>) -> Connection {
         let write_options = client::WriteOptions { mode, ..Default::default() };
         let options = ConnectionOptions { write_options, ..Default::default() };
-        Connection(Mutex::new(client::Connection::new(self.0.clone(), options)))
+        Connection::new(client::Connection::new(self.0.clone(), options))
     }
 
     /// Keeps the pages of a query on the device, and current at every sync.

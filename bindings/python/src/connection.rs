@@ -20,7 +20,7 @@ use crate::{
     },
     handle::Handle,
     replica::{Replica, describe_closed},
-    results::WriteResult,
+    results::{SyncReport, WriteResult},
     source::ConnectionSource,
 };
 
@@ -38,12 +38,24 @@ impl Connection {
         })
     }
 
+    /// For a call that runs no statement. It does not open a pooled replica, so it cannot receive the
+    /// `ResetError` that belongs to the next statement.
+    fn run_local_call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut lazypage_client::Connection) -> Result<T> + Send,
+    ) -> PyResult<T> {
+        run_blocking(py, || {
+            self.0.access_slot(|it| it.as_mut().ok_or_else(describe_closed)?.run_local_call(call))
+        })
+    }
+
     fn update_settings(
         &self,
         py: Python<'_>,
         update: impl FnOnce(&mut ConnectionSettings) -> Result<()> + Send,
     ) -> PyResult<()> {
-        self.run_call(py, |connection| connection.update_settings(update))
+        self.run_local_call(py, |connection| connection.update_settings(update))
     }
 
     fn update_options(
@@ -51,7 +63,7 @@ impl Connection {
         py: Python<'_>,
         update: impl FnOnce(&mut ConnectionOptions) + Send,
     ) -> PyResult<()> {
-        self.run_call(py, |connection| {
+        self.run_local_call(py, |connection| {
             update(&mut connection.options);
             Ok(())
         })
@@ -147,7 +159,7 @@ impl Connection {
     }
 
     fn commit(&self, py: Python<'_>) -> PyResult<Option<WriteResult>> {
-        let result = self.run_call(py, lazypage_client::Connection::commit)?;
+        let result = self.run_local_call(py, lazypage_client::Connection::commit)?;
         result.map(|result| WriteResult::convert(py, result)).transpose()
     }
 
@@ -159,19 +171,19 @@ impl Connection {
 
     fn list_assigned_numbers(&self, py: Python<'_>) -> PyResult<Vec<(String, i64, i64)>> {
         let numbers =
-            self.run_call(py, |connection| Ok(connection.get_assigned_numbers().to_vec()))?;
+            self.run_local_call(py, |connection| Ok(connection.get_assigned_numbers().to_vec()))?;
         Ok(numbers.into_iter().map(|it| (it.table, it.placeholder, it.number)).collect())
     }
 
     fn rollback(&self, py: Python<'_>) -> PyResult<()> {
-        self.run_call(py, |connection| {
+        self.run_local_call(py, |connection| {
             connection.rollback();
             Ok(())
         })
     }
 
     fn is_in_transaction(&self, py: Python<'_>) -> PyResult<bool> {
-        self.run_call(py, |connection| Ok(connection.is_in_transaction()))
+        self.run_local_call(py, |connection| Ok(connection.is_in_transaction()))
     }
 
     fn set_mode(&self, py: Python<'_>, mode: Option<&str>) -> PyResult<()> {
@@ -191,8 +203,12 @@ impl Connection {
         self.update_options(py, |options| options.reserves_each_write = is_enabled)
     }
 
-    fn keep_repeated_reads(&self, py: Python<'_>) -> PyResult<()> {
-        self.update_options(py, |options| options.keeps_repeated_reads = true)
+    fn set_keeps_repeated_reads(&self, py: Python<'_>, is_enabled: bool) -> PyResult<()> {
+        self.update_options(py, |options| options.keeps_repeated_reads = is_enabled)
+    }
+
+    fn sync(&self, py: Python<'_>) -> PyResult<SyncReport> {
+        SyncReport::convert(py, self.run_call(py, lazypage_client::Connection::sync)?)
     }
 
     fn sync_without_report(&self, py: Python<'_>) -> PyResult<()> {

@@ -17,7 +17,9 @@ pub fn run_blocking<T: Send>(
     py: Python<'_>,
     call: impl FnOnce() -> lazypage_client::Result<T> + Send,
 ) -> PyResult<T> {
-    py.detach(call).map_err(convert_error)
+    let result = py.detach(call);
+    crate::pool::refusals::log_refusals(py);
+    result.map_err(convert_error)
 }
 
 pub fn convert_error(error: Error) -> PyErr {

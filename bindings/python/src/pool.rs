@@ -1,5 +1,7 @@
 //! The replicas and transports that the connections of one process share.
 
+pub mod refusals;
+
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
@@ -49,13 +51,14 @@ fn get_shared_parts(config: &ClientConfig) -> Result<(ReplicaPool, Arc<dyn Trans
 }
 
 #[pyfunction]
-#[pyo3(signature = (volume, path, *, is_shared, is_root, config, token, timeout, refresh_token, cache_bytes))]
+#[pyo3(signature = (volume, path, *, is_shared, is_offline, is_root, config, token, timeout, refresh_token, cache_bytes))]
 #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
 pub fn open_pooled_replica(
     py: Python<'_>,
     volume: &str,
     path: PathBuf,
     is_shared: bool,
+    is_offline: bool,
     is_root: bool,
     config: Option<PathBuf>,
     token: Option<String>,
@@ -67,13 +70,22 @@ pub fn open_pooled_replica(
     let (pool, transport) = get_shared_parts(&config).map_err(convert_error)?;
     let client = lazypage_client::Client::new(transport, &config.token);
     let Client(client) = Client::configure(client, timeout, refresh_token)?;
-    let location = match (is_root, is_shared) {
+    let client = client.with_refusal_observer(Arc::new(refusals::record_refusal));
+    let location = match (is_root, is_shared && !is_offline) {
         (true, _) => ReplicaLocation::Root(path),
         (false, true) => ReplicaLocation::Shared(path),
         (false, false) => ReplicaLocation::Exclusive(path),
     };
     let mut options = ReplicaOptions::default();
     options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
-    let pooled = run_blocking(py, || pool.open_replica(&client, volume, location, options))?;
+    let pooled = run_blocking(py, || {
+        let pooled = pool.open_replica(&client, volume, location, options)?;
+        // An offline replica cannot move to an empty slot.
+        if is_shared && is_offline {
+            pooled.check_outbox_owner()?;
+        }
+        pooled.acquire_replica()?.set_offline(is_offline);
+        Ok(pooled)
+    })?;
     Ok(Replica::new(ReplicaSource::Pooled(pooled)))
 }

@@ -72,6 +72,14 @@ impl ReplicaSource {
 }
 
 impl ConnectionSource {
+    /// Like [`Self::run_call`], without opening a pooled replica. `call` must run no statement.
+    pub fn run_local_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> T) -> T {
+        match self {
+            Self::Owned(connection) => call(connection),
+            Self::Pooled(pooled) => pooled.run_local_call(call),
+        }
+    }
+
     pub fn run_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         match self {
             Self::Owned(connection) => call(connection),

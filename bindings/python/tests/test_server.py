@@ -229,3 +229,39 @@ def test_a_new_token_in_the_config_replaces_a_retained_replica(
             connection.commit()
     log = json.loads(subprocess.check_output(["lazypage", "--json", "volume", "log", volume]))
     assert {"ana", "ben"} <= {commit["device"] for commit in log["commits"]}
+
+
+def test_offline_writes_in_a_shared_directory_keep_their_owner(
+    volume: str, read_committed_rows: ReadRows
+) -> None:
+    def connect_device(device: str, is_offline: bool = False) -> closing[lazypage.Connection]:
+        token = create_token(volume, device)
+        return closing(
+            lazypage.connect(volume, "web", shared=True, token=token, offline=is_offline)
+        )
+
+    with connect_device("ben") as connection:
+        connection.execute(READ_COUNT)
+    with connect_device("ana", is_offline=True) as connection:
+        connection.replica.queue_script(INCREMENT, mode="script")
+    with pytest.raises(lazypage.PermissionDeniedError, match='writes of device "ana"'):
+        connect_device("ben", is_offline=True)
+    with connect_device("ben") as connection:
+        assert connection.execute(READ_COUNT).fetchall() == [(0,)]
+    with connect_device("ana"):
+        assert read_committed_rows(volume, READ_COUNT) == [(1,)]
+
+
+def test_an_automatic_sync_logs_a_refusal_once(
+    volume: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    with closing(lazypage.connect(volume, "web")) as connection:
+        connection.execute(READ_COUNT)
+        write = connection.replica.queue_script("UPDATE counter SET count = 7")
+    lazypage.Client().execute_remote(volume, INCREMENT)
+    for _ in range(2):
+        with closing(lazypage.connect(volume, "web", auto_sync=True)) as connection:
+            assert connection.execute(READ_COUNT).fetchall() == [(1,)]
+    [record] = [record for record in caplog.records if volume in record.getMessage()]
+    assert (record.name, record.levelname) == ("lazypage", "WARNING")
+    assert str(write.transaction_id) in record.getMessage()

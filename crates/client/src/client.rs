@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
-    Access, Error, ErrorKind, Result,
+    Access, Error, ErrorKind, Result, TransactionId,
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
@@ -19,6 +19,9 @@ const MIN_SLOW_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
 
 /// Returns a new token. It is called on the thread of the call that got `TokenExpired`.
 pub type TokenRefresher = Arc<dyn Fn() -> Result<String> + Send + Sync>;
+
+/// Receives the volume, the id and the error of a failed write. It must not call the replica.
+pub type RefusalObserver = Arc<dyn Fn(&str, TransactionId, &Error) + Send + Sync>;
 
 /// When a read returns the rows that the server has computed, before their pages have arrived.
 ///
@@ -44,6 +47,7 @@ pub struct Client {
     pub(crate) predicts_reads: bool,
     token: Arc<Mutex<Token>>,
     refresher: Option<Arc<Mutex<TokenRefresher>>>,
+    pub(crate) refusal_observer: Option<RefusalObserver>,
 }
 
 #[cfg(feature = "native")]
@@ -92,6 +96,7 @@ impl Client {
             predicts_reads: true,
             token,
             refresher: None,
+            refusal_observer: None,
         }
     }
 
@@ -127,6 +132,12 @@ impl Client {
         Self { refresher: Some(Arc::new(Mutex::new(refresher))), ..self }
     }
 
+    /// Sets the callback of the syncs whose report no caller receives, such as those of a connection or
+    /// a pool. After each one, it gets every failed write that the application has not listed yet.
+    pub fn with_refusal_observer(self, observer: RefusalObserver) -> Self {
+        Self { refusal_observer: Some(observer), ..self }
+    }
+
     /// Replaces the token of this client, its clones and their replicas.
     pub fn set_token(&self, token: &str) {
         *self.token.lock() = Token::parse(token);
@@ -156,10 +167,10 @@ impl Client {
         self.token.lock().access
     }
 
-    /// Returns the device that the token names.
+    /// Returns the token with its claims.
     #[cfg(feature = "native")]
-    pub(crate) fn get_device(&self) -> Option<String> {
-        self.token.lock().device.clone()
+    pub(crate) fn get_parsed_token(&self) -> Token {
+        self.token.lock().clone()
     }
 
     /// Replaces `expired`, unless another thread has. Returns `false` if there is no callback.

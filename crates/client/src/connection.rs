@@ -31,8 +31,8 @@ pub use syntax::{Parameters, list_parameter_names};
 use syntax::{StatementKind, classify_statement};
 
 use crate::{
-    AssignedNumber, ConnectionSettings, ReadTransaction, Replica, WriteMode, WriteOptions,
-    WriteResult, WriteTransaction,
+    AssignedNumber, ConnectionSettings, ReadTransaction, Replica, SyncReport, WriteMode,
+    WriteOptions, WriteResult, WriteTransaction, view::View,
 };
 
 /// How a [`Connection`] forms transactions.
@@ -46,14 +46,16 @@ pub struct ConnectionOptions {
     pub begins_implicitly: bool,
     /// Syncs before each transaction, unless the replica is offline.
     pub syncs_before_transaction: bool,
-    /// Skips that sync for reads, while [`Replica::get_staleness`] is below this. The transaction's
-    /// first write still syncs, and conflicts if the results of those reads have changed.
+    /// Unless it is zero, it implies that sync, and skips it for reads while [`Replica::get_staleness`]
+    /// is below this. The transaction's first write still syncs, and conflicts if the results of those
+    /// reads have changed.
     pub max_staleness: std::time::Duration,
     /// Makes each INSERT, UPDATE or DELETE that is its own transaction report its row count. Offline,
     /// one that lacks a page then fails with `NotResident` instead of being queued.
     pub requires_row_counts: bool,
-    /// Bases a write on every result of a repeated query, and not only on the last. An ORM needs
-    /// this, because its objects keep the values of the first.
+    /// With `begins_implicitly`: the reads before the first write see one snapshot, until
+    /// [`Connection::sync`]. That write is based on every result of a repeated query, and not only on
+    /// the last. An ORM needs this, because its objects keep the values of the first.
     pub keeps_repeated_reads: bool,
     /// With `begins_implicitly`: a SAVEPOINT before the first write begins a transaction that its
     /// RELEASE commits, as in Python's `sqlite3`.
@@ -100,6 +102,8 @@ pub struct Connection {
     reported_data_version: (Option<u128>, i64),
     /// The commits that have applied or queued a write, or may have.
     write_count: u64,
+    /// Whether a call of [`run_shared_transaction`] has not returned yet.
+    has_runner: bool,
 }
 
 #[derive(Default)]
@@ -118,7 +122,9 @@ struct Transaction {
     reads: ReadSet,
     /// The replica's data version before the first of `reads`.
     first_data_version: Option<u128>,
-    /// The replica's data version before the view of `phase` was opened.
+    /// The view of the reads in `Phase::Idle`, if the options ask for one snapshot.
+    held_view: Option<View>,
+    /// The replica's data version before `held_view`, or the view of `phase`, was opened.
     view_data_version: Option<u128>,
     /// The previous phase, until the first write has run.
     suspended_reading: Option<Box<ReadTransaction>>,
@@ -162,6 +168,7 @@ impl Connection {
             assigned_numbers: Vec::new(),
             reported_data_version: (None, 0),
             write_count: 0,
+            has_runner: false,
         }
     }
 
@@ -173,6 +180,12 @@ impl Connection {
     /// Returns whether a transaction was begun explicitly or has written.
     pub fn is_in_transaction(&self) -> bool {
         self.transaction.opening.is_some() || !matches!(self.transaction.phase, Phase::Idle)
+    }
+
+    /// Syncs the replica. Later reads see the new snapshot, unless [`Self::is_in_transaction`].
+    pub fn sync(&mut self) -> Result<SyncReport> {
+        self.transaction.held_view = None;
+        self.replica.sync()
     }
 
     /// Changes the settings, for example to add a function. Later statements use the result.

@@ -59,7 +59,7 @@ mod token;
 mod view;
 mod write;
 
-pub use client::{Client, EarlyRows, TokenRefresher};
+pub use client::{Client, EarlyRows, RefusalObserver, TokenRefresher};
 #[cfg(all(feature = "sql", feature = "native"))]
 pub use connection::PooledConnection;
 #[cfg(feature = "sql")]

@@ -1,26 +1,30 @@
 //! The replicas of a server: more than fit its descriptors, in directories that its processes share.
 //!
 //! A replica is either open, with its lock and all its files, or closed. It is closed only while the
-//! pool has its last handle. `slots` has the layout on disk, and `sweeper` the background thread.
+//! pool has its last handle. `entry` has those transitions, `slots` and `owner` the layout on disk, and
+//! `sweeper` the background thread.
 
+mod entry;
+mod history;
+mod owner;
 mod slots;
 mod sweeper;
 
 use std::{
-    path::{Path, PathBuf},
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Result, error};
+use lazypage_core::{Result, bail};
 use parking_lot::Mutex;
 
 pub use self::slots::ReplicaLocation;
-use self::sweeper::Sweeper;
-use crate::{Client, FileStore, MemoryStore, Replica, ReplicaOptions};
+use self::{
+    entry::{Entry, EntryState},
+    owner::Owner,
+    sweeper::{RunningUpload, Sweeper},
+};
+use crate::{Client, MemoryStore, Replica, ReplicaOptions};
 
 /// The files of one replica, and its lock.
 const DESCRIPTORS_PER_REPLICA: u64 = 10;
@@ -62,45 +66,28 @@ struct Pool {
     start_time: Instant,
     /// The entries that are open or opening. It is locked after an entry's state.
     open_entries: Mutex<Vec<Weak<Entry>>>,
+    /// The closed entries that keep their lock. It is locked after an entry's state.
+    locking_entries: Mutex<Vec<Weak<Entry>>>,
     sweeper: Mutex<Sweeper>,
+    running_upload: RunningUpload,
 }
 
 /// A replica of a [`ReplicaPool`], which may be closed between uses. Clones share it.
 #[derive(Clone)]
 pub struct PooledReplica(Arc<Entry>);
 
-struct Entry {
-    pool: Arc<Pool>,
-    client: Client,
-    volume: String,
-    location: ReplicaLocation,
-    options: ReplicaOptions,
-    /// In microseconds since the pool's start.
-    last_use_time: AtomicU64,
-    state: Mutex<EntryState>,
-}
-
-#[derive(Default)]
-struct EntryState {
-    replica: Option<Replica>,
-    /// The directory that it has, or had last.
-    directory: Option<PathBuf>,
-    /// Its state when it was closed.
-    was_offline: bool,
-    /// [`PooledReplica::close`] has been called.
-    is_removed: bool,
-}
-
 impl ReplicaPool {
     /// Creates an empty pool. It starts one thread with its first shared location.
     pub fn new(options: PoolOptions) -> Self {
-        let (open_entries, sweeper) = Default::default();
+        let (open_entries, locking_entries, sweeper, running_upload) = Default::default();
         Self(Arc::new(Pool {
             options,
             process_id: std::process::id(),
             start_time: Instant::now(),
             open_entries,
+            locking_entries,
             sweeper,
+            running_upload,
         }))
     }
 
@@ -130,6 +117,11 @@ impl ReplicaPool {
 }
 
 impl Pool {
+    /// Returns `false` in a forked child.
+    fn is_in_own_process(&self) -> bool {
+        std::process::id() == self.process_id
+    }
+
     fn get_time_us(&self) -> u64 {
         self.start_time.elapsed().as_micros() as u64
     }
@@ -154,107 +146,65 @@ impl Pool {
     fn remove_open_entry(&self, entry: &Entry) {
         self.open_entries.lock().retain(|other| !std::ptr::eq(other.as_ptr(), entry));
     }
-}
 
-impl Entry {
-    fn open_replica(self: &Arc<Self>, state: &mut EntryState) -> Result<Replica> {
-        let open_replica = |directory: &Path| {
-            let store = Arc::new(FileStore::open(directory)?);
-            self.client.open_replica_in(&self.volume, store, self.options.clone())
-        };
-        // Another directory has an older snapshot, which only a sync can replace.
-        let (directory, replica) = match &state.directory {
-            Some(directory) if state.was_offline => (directory.clone(), open_replica(directory)?),
-            previous => {
-                let user = (&self.client, self.volume.as_str());
-                self.location.open_free_slot(user, previous.as_deref(), open_replica)?
-            }
-        };
-        if self.location.is_shared() {
-            slots::mark_slot(&directory, &self.volume, &self.client)?;
-        }
-        if state.was_offline {
-            replica.set_offline(true);
-        }
-        if state.directory.as_ref().is_some_and(|previous| *previous != directory) {
-            replica.sync_before_write(&[])?;
-        }
-        state.directory = Some(directory);
-        Ok(state.replica.insert(replica).clone())
-    }
-
-    fn close_if_idle(&self) {
-        if let Some(mut state) = self.state.try_lock()
-            && state.replica.as_ref().is_some_and(Replica::is_last_handle)
-        {
-            self.close_replica(&mut state);
-        }
-    }
-
-    fn close_replica(&self, state: &mut EntryState) {
-        let Some(replica) = state.replica.take() else { return };
-        if std::process::id() != self.pool.process_id {
-            // After a fork, the marker and the lock still belong to the parent.
-            return;
-        }
-        state.was_offline = replica.get_status().is_offline;
-        if let Some(directory) = state.directory.as_ref().filter(|_| self.location.is_shared()) {
-            slots::unmark_if_uploaded(directory, &replica);
-        }
-        drop(replica);
-        self.pool.remove_open_entry(self);
-    }
-}
-
-impl Drop for Entry {
-    fn drop(&mut self) {
-        self.close_replica(&mut self.state.lock());
-    }
-}
-
-impl Replica {
-    fn is_last_handle(&self) -> bool {
-        Arc::strong_count(&self.engine) == 1
+    fn remove_locking_entry(&self, entry: &Entry) {
+        self.locking_entries.lock().retain(|other| !std::ptr::eq(other.as_ptr(), entry));
     }
 }
 
 impl PooledReplica {
     /// Returns the replica, which stays open while that handle, or anything made from it, exists.
     ///
-    /// If it was closed and another process now has its directory, it continues in another one after
-    /// a sync. In an exclusive location, or offline, that fails with `ReplicaLocked`.
+    /// A replica that was closed with a write in its outbox, or offline, continues in the same
+    /// directory. Any other one continues in another directory if a process now has its own. In an
+    /// exclusive location, that fails with `ReplicaLocked`.
+    ///
+    /// If its directory has changed or was used meanwhile, it syncs first. That fails once with
+    /// `VolumeRecreated` if the volume has lost a commit that this replica has seen.
     pub fn acquire_replica(&self) -> Result<Replica> {
         let entry = &self.0;
         entry.last_use_time.store(entry.pool.get_time_us(), Relaxed);
-        let mut state = entry.state.lock();
-        match &state.replica {
-            Some(replica) => Ok(replica.clone()),
-            None if state.is_removed => Err(error!(InvalidArgument, "the replica is closed")),
-            None => {
-                entry.pool.add_open_entry(entry);
-                entry.open_replica(&mut state).inspect_err(|_| entry.pool.remove_open_entry(entry))
-            }
-        }
+        entry.acquire_replica(&mut entry.state.lock())
     }
 
     /// Returns the replica if it is open.
     pub fn find_open_replica(&self) -> Option<Replica> {
-        self.0.state.lock().replica.clone()
+        match &*self.0.state.lock() {
+            EntryState::Open(open) => Some(open.replica.clone()),
+            _ => None,
+        }
+    }
+
+    /// Fails with `PermissionDenied` if the outbox has writes of a token with another device or other
+    /// rights. Only a replica in an exclusive location can have such writes.
+    pub fn check_outbox_owner(&self) -> Result<()> {
+        let (replica, entry) = (self.acquire_replica()?, &self.0);
+        if !entry.location.is_shared()
+            && slots::has_write(&replica)
+            && let Some(owner) = Owner::read_file(entry.location.get_path())?
+            && !owner.permits_upload(&entry.client)
+        {
+            let directory = entry.location.get_path().display();
+            bail!(
+                PermissionDenied,
+                "replica {directory} has writes of device {:?}, and this token has another device or \
+                 other rights; use another directory",
+                owner.device.unwrap_or_default()
+            );
+        }
+        Ok(())
     }
 
     /// Closes the replica for good. Its directory is unlocked once no acquired handle is left.
     pub fn close(&self) {
-        let mut state = self.0.state.lock();
-        state.is_removed = true;
-        self.0.close_replica(&mut state);
+        self.0.remove_replica();
     }
 
     /// Takes the replica out of the pool, for example to [delete](Replica::delete) it. No process then
     /// uploads its outbox by itself.
     pub fn take_replica(&self) -> Result<Replica> {
         let replica = self.acquire_replica()?;
-        self.close();
-        self.0.state.lock().directory.iter().for_each(|directory| slots::unmark_slot(directory));
+        self.0.remove_replica().iter().for_each(|directory| slots::unmark_slot(directory));
         Ok(replica)
     }
 

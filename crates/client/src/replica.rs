@@ -192,7 +192,20 @@ impl Replica {
     /// still refused if it names the rowid of an insert that this sync finds to be refused, so the
     /// report does not count as read: `refused` is empty.
     pub fn sync_before_write(&self, scripts: &[Script]) -> Result<SyncReport> {
-        Ok(self.run_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
+        let result = self.run_sync(|device| device.request_sync(scripts.to_vec(), None));
+        self.notify_refusal_observer();
+        Ok(result?.0)
+    }
+
+    /// Passes the failed writes that the application has not listed to the client's observer.
+    pub(crate) fn notify_refusal_observer(&self) {
+        let Some(observer) = &self.engine.client.refusal_observer else { return };
+        let state = &self.engine.lock().state;
+        for entry in state.iterate_failed_entries().filter(|entry| !entry.is_reported) {
+            if let Some(error) = entry.get_error().filter(|_| !state.is_claimed(entry.get_id())) {
+                observer(&state.get_volume_ref().name, entry.get_id(), error);
+            }
+        }
     }
 
     /// Runs the sync that `request_sync` requests. The report's `refused` is empty.

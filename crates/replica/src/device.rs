@@ -12,6 +12,7 @@ mod deferral;
 mod exchange;
 mod lookup;
 mod page_staging;
+mod stale_writes;
 mod syncs;
 mod trailing;
 mod value_staging;
@@ -252,7 +253,9 @@ impl Device {
             in_flight: &self.in_flight,
             has_values: &|entry| self.values.is_staged(entry),
             has_chunks: &|entry| self.pages.is_staged(entry),
-            isolated_sequence: self.isolated_sequence,
+            isolated_sequence: self
+                .isolated_sequence
+                .max(self.state.find_last_convertible_sequence()),
             unrecordable_sequence: self.unrecordable_sequence,
             device_recorded_sequence: self.device_recorded_sequence,
             is_sync_arriving: self.is_sync_arriving(),

@@ -30,6 +30,8 @@ pub(crate) struct WriteOrigin {
     pub is_retried_elsewhere: bool,
     /// The volume was restored from a backup of the one that `previous_created_lsn` belongs to.
     pub has_restored_records: bool,
+    /// Its first attempt was `strict` although the application had named no mode.
+    pub is_strict_by_default: bool,
 }
 
 impl OutboxEntry {

@@ -85,10 +85,11 @@ def connect(
         raise build_error({"error": "InvalidArgument", "message": message})
 
     def open_replica() -> Replica:
-        replica = _native.open_pooled_replica(
+        return _native.open_pooled_replica(
             volume,
             path,
-            is_shared=shared and not offline,
+            is_shared=shared,
+            is_offline=offline,
             is_root=directory is None,
             config=config,
             token=token,
@@ -96,8 +97,6 @@ def connect(
             refresh_token=refresh_token,
             cache_bytes=cache_bytes,
         )
-        replica.set_offline(offline)
-        return replica
 
     config_path = config or os.environ.get("LAZYPAGE_CONFIG", "")
     token_text = token or os.environ.get("LAZYPAGE_TOKEN")
@@ -146,7 +145,8 @@ class Connection:
     that writes, as a migration needs. With `isolation_level=None`, each statement outside BEGIN and
     COMMIT is its own transaction.
 
-    A read skips the sync of `auto_sync` if the replica has synced within `max_staleness` seconds.
+    `max_staleness` implies `auto_sync`. A read skips that sync if the replica has synced within
+    `max_staleness` seconds.
     """
 
     def __init__(
@@ -168,11 +168,14 @@ class Connection:
         self.assigned_numbers: dict[tuple[str, int], int] = {}
         """The rowids that the last `commit` of a write gave to rows of sequential tables, by the
         table's name in lowercase and the row's placeholder."""
-        self._native = _native.Connection(replica, auto_sync, user_version)
+        self._native = _native.Connection(
+            replica, auto_sync or max_staleness is not None, user_version
+        )
         self._native.set_reserves_each_write(reserve)
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
         self._is_closed = False
+        self._is_for_orm = False
         self._native.set_max_staleness(max_staleness or 0)
         self.mode = mode
         self.isolation_level = isolation_level
@@ -193,7 +196,7 @@ class Connection:
 
     @property
     def isolation_level(self) -> str | None:
-        """None selects autocommit, and commits. All other levels are serializable."""
+        """None selects autocommit, and commits. With any other level, writes are serializable."""
         return self._isolation_level
 
     @isolation_level.setter
@@ -207,13 +210,18 @@ class Connection:
 
     @property
     def autocommit(self) -> bool:
-        """Whether `isolation_level` is None. After it is set to False, RELEASE never commits."""
+        """Whether `isolation_level` is None.
+
+        After it is set to False, a transaction reads one snapshot from its first statement on, and
+        RELEASE never commits.
+        """
         return self.isolation_level is None
 
     @autocommit.setter
     def autocommit(self, is_autocommit: bool) -> None:
         self.isolation_level = None if is_autocommit is True else ""
         self._native.set_begins_with_savepoint(is_autocommit is not False)
+        self._native.set_keeps_repeated_reads(is_autocommit is False or self._is_for_orm)
 
     @property
     def in_transaction(self) -> bool:
@@ -258,7 +266,7 @@ class Connection:
     def sync(self) -> SyncReport:
         """Syncs the replica. A transaction that is `in_transaction` keeps its snapshot."""
         self._check_open()
-        return self.replica.sync()
+        return self._native.sync()
 
     def commit(self) -> WriteResult | None:
         """Ends the transaction, also if it fails. Returns None if it has not written."""
@@ -316,7 +324,8 @@ class Connection:
 
     def _configure_for_orm(self) -> None:
         """An ORM's objects keep their first values, and its savepoints lie within a transaction."""
-        self._native.keep_repeated_reads()
+        self._is_for_orm = True
+        self._native.set_keeps_repeated_reads(True)
         self._native.set_begins_with_savepoint(False)
 
     def _check_open(self) -> None:

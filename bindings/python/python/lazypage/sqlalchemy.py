@@ -63,6 +63,17 @@ class LazypageDialect(SQLiteDialect_pysqlite):
     def get_pool_class(cls, url: URL) -> type[pool.Pool]:
         return pool.QueuePool
 
+    def on_connect(self) -> Callable[[Any], None]:
+        """Keeps SQLite's own `floor`. pysqlite's dialect replaces it by a Python function, which a
+        `checked` write cannot call."""
+        configure_connection: Callable[[Any], None] = super().on_connect()
+
+        def configure_without_floor(dbapi_connection: dbapi.Connection) -> None:
+            configure_connection(dbapi_connection)
+            dbapi_connection.create_function("floor", 1, None)
+
+        return configure_without_floor
+
     def do_ping(self, dbapi_connection: Any) -> bool:
         return _ping_connection(dbapi_connection)
 

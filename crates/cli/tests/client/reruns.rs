@@ -235,3 +235,51 @@ fn connection_runs_its_body_again_until_that_has_committed() {
     assert_eq!((result.unwrap_err().kind, run_count), (ErrorKind::StaleSnapshot, 2));
     assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
 }
+
+#[test]
+fn connection_refuses_a_second_runner_between_the_steps_of_the_first() {
+    let volume = Volume::create(JOBS_SQL);
+    let connection = Connection::new(volume.create_device().replica, ConnectionOptions::default());
+    let connection = Mutex::new(connection);
+    let execute = |sql: &str| connection.lock().unwrap().execute(sql, Parameters::default());
+    let run_second = || {
+        let body = || execute(&format_increment(2));
+        run_shared_transaction(|call| call(&mut connection.lock().unwrap()), body).map(drop)
+    };
+    let mut second_results = Vec::new();
+    let second_results_lock = Mutex::new(&mut second_results);
+    let result = run_shared_transaction(
+        |call| {
+            let result = call(&mut connection.lock().unwrap());
+            second_results_lock.lock().unwrap().push(run_second().map_err(|error| error.kind));
+            result
+        },
+        || execute(&format_increment(1)),
+    );
+    assert!(result.unwrap().1.is_some());
+    assert_eq!(second_results.pop(), Some(Ok(())));
+    assert_eq!(second_results, [Err(ErrorKind::InvalidArgument); 4]);
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
+    assert_eq!(volume.read_verified(&format_visits_query(2)), 1.into());
+}
+
+#[test]
+fn attempt_that_sql_has_rolled_back_commits_no_later_statement() {
+    let volume = Volume::create(JOBS_SQL);
+    let connection = Connection::new(volume.create_device().replica, ConnectionOptions::default());
+    let connection = Mutex::new(connection);
+    let execute = |sql: &str| connection.lock().unwrap().execute(sql, Parameters::default());
+    for first_sql in ["BEGIN", "SAVEPOINT outer", "SELECT 1"] {
+        let result = run_shared_transaction(
+            |call| call(&mut connection.lock().unwrap()),
+            || {
+                execute(first_sql)?;
+                execute("INSERT OR ROLLBACK INTO job (id) VALUES (1)").unwrap_err();
+                execute(&format_increment(1)).unwrap_err();
+                Ok(())
+            },
+        );
+        assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    }
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 0.into());
+}

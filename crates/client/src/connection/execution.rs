@@ -77,6 +77,7 @@ impl Connection {
         self.sync_before_read(None)?;
         let version = match self.transaction.phase {
             Phase::Reading(_) | Phase::Writing(_) => self.transaction.view_data_version,
+            _ if self.transaction.held_view.is_some() => self.transaction.view_data_version,
             _ => Some(self.replica.get_data_version()),
         };
         let (last_version, last_number) = self.reported_data_version;
@@ -108,10 +109,18 @@ impl Connection {
         // The reads of an implicit transaction can outlive a savepoint, so they stay replaceable.
         let is_explicit = (self.transaction.opening)
             .is_some_and(|opening| opening == Opening::Begin || !self.options.begins_implicitly);
-        if is_explicit && matches!(self.transaction.phase, Phase::Idle) {
+        let holds_view = self.options.keeps_repeated_reads && !self.is_autocommit();
+        if (is_explicit || holds_view)
+            && matches!(self.transaction.phase, Phase::Idle)
+            && self.transaction.held_view.is_none()
+        {
             self.transaction.view_data_version = Some(self.replica.get_data_version());
-            let reading = self.replica.begin_read(ReadOptions::default())?;
-            self.transaction.phase = Phase::Reading(Box::new(reading));
+            if is_explicit {
+                let reading = self.replica.begin_read(ReadOptions::default())?;
+                self.transaction.phase = Phase::Reading(Box::new(reading));
+            } else {
+                self.transaction.held_view = Some(self.replica.open_transaction_view(&script)?);
+            }
         }
         if let Phase::Reading(reading) = &mut self.transaction.phase {
             let result = reading.run_statement(&script.statements[0], &[]);
@@ -120,7 +129,10 @@ impl Connection {
             }
             return result;
         }
-        let result = self.replica.query_script(&script, ReadOptions::default())?;
+        let result = match &self.transaction.held_view {
+            Some(view) => self.replica.query_view(&script, view)?,
+            None => self.replica.query_script(&script, ReadOptions::default())?,
+        };
         if self.is_autocommit() {
             self.rollback();
         } else {
@@ -200,7 +212,7 @@ impl Connection {
         }
         let is_migration = first_write.is_some_and(|statement| self.is_migration(statement));
         let first_write =
-            first_write.filter(|_| self.options.syncs_before_transaction && !self.is_buffered());
+            first_write.filter(|_| self.syncs_before_transaction() && !self.is_buffered());
         self.sync_once(first_write.map(|statement| build_script([statement.clone()])).as_ref())?;
         self.restart_reading()?;
         let mut options = self.build_write_options(&self.transaction.reads)?;
@@ -244,11 +256,15 @@ impl Connection {
                 let result = writing.run_statement(&statement, &[]);
                 let (is_open, counters) =
                     (writing.is_open(), writing.get_settings().get_counters());
+                let is_attempt = writing.is_runner_attempt();
                 self.set_counters(counters);
                 match &result {
                     Err(_) if is_open => {}
-                    // The SQL itself has asked for the rollback, as with `INSERT OR ROLLBACK`.
-                    Err(error) if error.kind == ErrorKind::SqlError => self.rollback(),
+                    // The SQL itself has asked for the rollback, as with `INSERT OR ROLLBACK`. The
+                    // later statements of a runner's body must not commit without the earlier ones.
+                    Err(error) if error.kind == ErrorKind::SqlError && !is_attempt => {
+                        self.rollback()
+                    }
                     Err(_) => self.transaction.phase = Phase::Failed,
                     Ok(_) => {}
                 }
@@ -275,6 +291,11 @@ impl Connection {
         Ok(())
     }
 
+    /// `max_staleness` bounds nothing without a sync, so it implies one.
+    fn syncs_before_transaction(&self) -> bool {
+        self.options.syncs_before_transaction || !self.options.max_staleness.is_zero()
+    }
+
     /// Like [`Self::sync_once`], unless the replica was recent enough at the transaction's first read.
     fn sync_before_read(&mut self, script: Option<&Script>) -> Result<()> {
         self.transaction.has_skipped_sync |= self.is_replica_recent();
@@ -291,7 +312,7 @@ impl Connection {
     /// Syncs if the options ask for it, and fetches the pages of `script` in that round trip. No
     /// caller receives the report, so its refusals go on blocking the writes that depend on them.
     pub(super) fn sync_once(&mut self, script: Option<&Script>) -> Result<()> {
-        if self.options.syncs_before_transaction
+        if self.syncs_before_transaction()
             && !self.transaction.is_synced
             && !self.replica.get_status().is_offline
         {

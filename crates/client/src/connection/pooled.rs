@@ -8,7 +8,7 @@ use super::{Connection, ConnectionOptions};
 use crate::{ConnectionSettings, PooledReplica, Replica, engine::Engine};
 
 /// A [`Connection`] on a [`PooledReplica`]. It keeps that open only during a call, and while it
-/// [is in a transaction](Connection::is_in_transaction). Its settings and read tokens outlast a closing.
+/// [is in a transaction](Connection::is_in_transaction) or holds a snapshot for its reads. Its settings and read tokens outlast a closing.
 pub struct PooledConnection {
     connection: Connection,
     replica: PooledReplica,
@@ -36,6 +36,16 @@ impl PooledReplica {
 }
 
 impl PooledConnection {
+    /// Runs `call` without opening the replica, for example to roll back or to change options. `call`
+    /// must run no statement.
+    pub fn run_local_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> T) -> T {
+        let output = call(&mut self.connection);
+        if !self.connection.is_in_transaction() && self.connection.transaction.held_view.is_none() {
+            self.connection.replica.engine = self.placeholder.engine.clone();
+        }
+        output
+    }
+
     /// Runs `call` on the connection. It opens the replica if that is closed.
     pub fn run_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let connection = &mut self.connection;
@@ -52,10 +62,6 @@ impl PooledConnection {
             }
             connection.replica.engine = engine;
         }
-        let result = call(connection);
-        if !connection.is_in_transaction() {
-            connection.replica.engine = self.placeholder.engine.clone();
-        }
-        result
+        self.run_local_call(call)
     }
 }

@@ -19,7 +19,9 @@ impl Connection {
         kind: &StatementKind,
         statement: Statement,
     ) -> Result<StatementResult> {
-        let transaction = std::mem::take(&mut self.transaction);
+        let mut transaction = std::mem::take(&mut self.transaction);
+        // Later reads must see this write.
+        transaction.held_view = None;
         self.transaction.is_synced = transaction.is_synced;
         let result = self.run_single_write(kind, statement);
         self.transaction = transaction;

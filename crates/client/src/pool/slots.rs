@@ -6,15 +6,12 @@
 
 use std::{
     fs,
-    io::Write as _,
     path::{Path, PathBuf},
 };
 
-use atomic_write_file::AtomicWriteFile;
-use lazypage_core::{Access, Digest, ErrorKind, Result, bail, error};
-use serde::{Deserialize, Serialize};
+use lazypage_core::{Digest, Result, error};
 
-use crate::{Client, Replica, file_store::OWNER_NAME};
+use crate::Replica;
 
 const MAX_SLOT_COUNT: usize = 1024;
 const SLOT_PREFIX: &str = "process-";
@@ -27,33 +24,13 @@ const MAX_PLAIN_NAME_BYTES: usize = 128;
 pub enum ReplicaLocation {
     /// This directory. It is `ReplicaLocked` while another process has it open.
     Exclusive(PathBuf),
-    /// This directory, or a subdirectory while other processes have it open. The pool uploads the
-    /// outboxes that any process has left there.
+    /// This directory, or a subdirectory while other processes have it open, or it has the writes of a
+    /// token with another device or other rights. The pool uploads the outboxes that any process has
+    /// left there.
     Shared(PathBuf),
     /// A shared directory for each volume, in this one. The pool also uploads the outboxes of the volumes
     /// that it has not opened. All of them must belong to one cluster.
     Root(PathBuf),
-}
-
-/// The volume of a slot, and the claims of the token that has queued its writes.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct Owner {
-    pub volume: String,
-    pub device: Option<String>,
-    access: Option<Access>,
-}
-
-impl Owner {
-    /// Returns whether `client` may upload the slot's writes. Another device's token would bypass a
-    /// revocation and table limits, and a `submit` token would withdraw `strict` writes.
-    pub fn permits_upload(&self, client: &Client) -> bool {
-        client.get_device() == self.device
-            && client.get_access() >= self.access.min(Some(Access::Write))
-    }
-
-    pub fn read(slot: &Path) -> Option<Self> {
-        serde_json::from_slice(&fs::read(slot.join(OWNER_NAME)).ok()?).ok()
-    }
 }
 
 /// Returns a file name that no other volume has, also where names ignore case.
@@ -67,10 +44,19 @@ fn encode_volume_name(volume: &str) -> String {
     }
 }
 
-fn iterate_slots(directory: &Path) -> impl Iterator<Item = PathBuf> {
+/// Returns the slots of `directory` in the order in which an opener tries them: `previous`, those that
+/// may have writes to upload, and then all. So a process's later writes follow the queued ones.
+pub(super) fn iterate_candidate_slots(
+    directory: &Path,
+    previous: Option<&Path>,
+) -> impl Iterator<Item = PathBuf> {
+    let mut preferred = Vec::from_iter(previous.map(Path::to_owned));
+    preferred.extend(list_marked_slots(directory));
     let subdirectories =
         (1..MAX_SLOT_COUNT).map(|index| directory.join(format!("{SLOT_PREFIX}{index}")));
-    [directory.to_owned()].into_iter().chain(subdirectories)
+    let mut visited = std::collections::BTreeSet::new();
+    let slots = preferred.into_iter().chain([directory.to_owned()]).chain(subdirectories);
+    slots.filter(move |slot| visited.insert(slot.clone()))
 }
 
 impl ReplicaLocation {
@@ -98,30 +84,6 @@ impl ReplicaLocation {
         }
     }
 
-    /// Opens the slot `preferred`, or else the first one that no process has open. It skips the slots
-    /// with writes that `client` does not own, except for a directory that the application has named.
-    pub(super) fn open_free_slot(
-        &self,
-        (client, volume): (&Client, &str),
-        preferred: Option<&Path>,
-        open_replica: impl Fn(&Path) -> Result<Replica>,
-    ) -> Result<(PathBuf, Replica)> {
-        let directory = self.get_directory(volume);
-        for slot in preferred.map(Path::to_owned).into_iter().chain(iterate_slots(&directory)) {
-            let result = open_replica(&slot);
-            // `None` if the slot has no owner. The lock of an open replica keeps the answer current.
-            let is_owned = Owner::read(&slot).map(|owner| owner.permits_upload(client));
-            match result {
-                Err(error) if error.kind == ErrorKind::ReplicaLocked && self.is_shared() => {}
-                result if slot == self.get_path() => return Ok((slot, result?)),
-                Ok(replica) if is_owned != Some(true) && has_write(&replica) => {}
-                Err(_) if is_owned == Some(false) => {}
-                result => return Ok((slot, result?)),
-            }
-        }
-        bail!(ReplicaLocked, "{MAX_SLOT_COUNT} processes have {} open", directory.display())
-    }
-
     /// Returns the directories of its volumes.
     pub(super) fn list_directories(&self) -> Vec<PathBuf> {
         let Self::Root(root) = self else { return vec![self.get_path().to_owned()] };
@@ -138,20 +100,9 @@ pub(super) fn list_marked_slots(directory: &Path) -> Vec<PathBuf> {
     slots.chain([directory.to_owned()]).filter(|slot| slot.join(MARKER_NAME).exists()).collect()
 }
 
-/// Makes `client` the owner of the locked `slot`, durably, and marks the slot. The marker needs no fsync:
-/// without it, the slot's next sync uploads.
-pub(super) fn mark_slot(slot: &Path, volume: &str, client: &Client) -> Result<()> {
-    let (device, access) = (client.get_device(), client.get_access());
-    let owner = Owner { volume: volume.into(), device, access };
-    let write_files = || {
-        if Owner::read(slot).as_ref() != Some(&owner) {
-            let mut file = AtomicWriteFile::open(slot.join(OWNER_NAME))?;
-            file.write_all(&serde_json::to_vec(&owner)?)?;
-            file.commit()?;
-        }
-        fs::write(slot.join(MARKER_NAME), [])
-    };
-    write_files().map_err(|cause| error!(Io, "{}: {cause}", slot.display()))
+/// Marks the locked `slot`. The marker needs no fsync: without it, the slot's next sync uploads.
+pub(super) fn mark_slot(slot: &Path) -> Result<()> {
+    fs::write(slot.join(MARKER_NAME), []).map_err(|cause| error!(Io, "{}: {cause}", slot.display()))
 }
 
 /// Removes the marker of `slot` if `replica`, which is about to close, has no write to upload.
@@ -170,6 +121,6 @@ pub(super) fn has_undecided_write(replica: &Replica) -> bool {
     replica.engine.lock_current().state.iterate_undecided_entries().next().is_some()
 }
 
-fn has_write(replica: &Replica) -> bool {
+pub(super) fn has_write(replica: &Replica) -> bool {
     replica.engine.lock_current().state.iterate_entries().next().is_some()
 }

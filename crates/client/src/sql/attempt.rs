@@ -34,6 +34,8 @@ const MAX_RUN_COUNT: usize = 3;
 pub(super) struct Attempt<'a> {
     pub options: &'a WriteOptions,
     pub mode: WriteMode,
+    /// Whether a stale `strict` write that stays queued is sent again as `checked`.
+    pub is_default_mode: bool,
     pub is_online: bool,
     pub reference: WriteRef,
     pub ticket: Option<Ticket>,
@@ -54,6 +56,7 @@ impl<'a> Attempt<'a> {
         Self {
             options,
             mode: options.mode.unwrap_or(default_mode),
+            is_default_mode: options.mode.is_none(),
             is_online,
             reference: replica.engine.create_reference(options),
             ticket: None,
@@ -452,6 +455,9 @@ impl Replica {
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         if is_strict {
             entry.pages = Some(Arc::new(session.build_page_write(&execution, &script)?));
+            if attempt.is_default_mode {
+                entry.mark_strict_by_default();
+            }
         }
         let mut recorded = execution.script.take();
         let is_exact = session.get_omission() < Omission::Writes;

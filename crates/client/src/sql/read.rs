@@ -108,6 +108,23 @@ impl Replica {
         replica.run_query(&script, options, early_result, start)
     }
 
+    /// Returns a view for several calls of [`Self::query_view`], the first of which runs `script`.
+    pub(crate) fn open_transaction_view(&self, script: &Script) -> Result<View> {
+        self.open_read_view(ReadOptions::default(), self.prepare_read(Some(script))?)
+    }
+
+    /// Like [`Self::query_script`], on `view`.
+    pub(crate) fn query_view(&self, script: &Script, view: &View) -> Result<QueryResult> {
+        check_transaction_control(script)?;
+        let (replica, script) = self.extract_settings(script)?;
+        let start = self.engine.get_statistics();
+        let script = Arc::new(replica.pin_script_environment(&script));
+        let may_fetch = !replica.settings.is_local_only;
+        let result = replica.run_on_view(&script, view.clone(), may_fetch, false, start)?;
+        replica.record_read_for_prediction(&script, &result);
+        Ok(result)
+    }
+
     /// Syncs, and then runs `script`. This is how a wake should begin: it takes one round trip, and
     /// a new replica need not wait for the pages. The inner result is that of the read.
     pub fn sync_and_query(
@@ -187,7 +204,20 @@ impl Replica {
             self.engine.complete_token(&mut rows.read_token, &view);
             return self.convert_early_rows(script, *rows, view.get_info(), start);
         }
-        let accepts_rows = is_confirmed && self.accepts_early_rows(script);
+        self.run_on_view(script, view, may_fetch, true, start)
+    }
+
+    /// Runs `script` on `view`. With `may_replace_view`, it runs again on a more complete view, and
+    /// possibly a later snapshot, if a queued write lacks pages there.
+    fn run_on_view(
+        &self,
+        script: &Arc<Script>,
+        view: View,
+        may_fetch: bool,
+        may_replace_view: bool,
+        start: Statistics,
+    ) -> Result<QueryResult> {
+        let accepts_rows = view.progress.get_entry_count() == 0 && self.accepts_early_rows(script);
         let run_on_view = |view, accepts_rows| {
             let mut session = self.open_session(view, may_fetch)?;
             session.get_reader().accepts_rows = accepts_rows;
@@ -208,10 +238,13 @@ impl Replica {
         // Unless a page of the snapshot is missing, a miss was caused by the view.
         let is_miss = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
         if is_miss && !session.get_reader().has_missed_page {
-            let (view, scripts) = (session.get_view().clone(), list_prefetch_scripts(Some(script)));
-            drop(session);
-            let view = self.engine.complete_view(view, &scripts, may_fetch)?;
-            (session, result) = run_on_view(view, false)?;
+            if may_replace_view {
+                let (view, scripts) =
+                    (session.get_view().clone(), list_prefetch_scripts(Some(script)));
+                drop(session);
+                let view = self.engine.complete_view(view, &scripts, may_fetch)?;
+                (session, result) = run_on_view(view, false)?;
+            }
             result = result.map_err(|error| session.get_reader().explain_miss(error));
         }
         let execution = result?;
@@ -243,12 +276,16 @@ impl Replica {
     /// Opens the session of a read that cannot be repeated.
     pub(super) fn open_read_session(&self, options: ReadOptions) -> Result<Session> {
         let may_fetch = self.prepare_read(None)?;
-        let view = match (options.confirmed_only, may_fetch) {
-            (true, _) => View::create_confirmed(&mut self.engine.lock_current())?,
-            (false, true) => self.engine.open_complete_view()?,
-            (false, false) => self.engine.open_view()?,
-        };
-        self.open_session(view, may_fetch)
+        self.open_session(self.open_read_view(options, may_fetch)?, may_fetch)
+    }
+
+    /// Opens the view of reads that cannot be repeated on another one.
+    fn open_read_view(&self, options: ReadOptions, may_fetch: bool) -> Result<View> {
+        match (options.confirmed_only, may_fetch) {
+            (true, _) => View::create_confirmed(&mut self.engine.lock_current()),
+            (false, true) => self.engine.open_complete_view(),
+            (false, false) => self.engine.open_view(),
+        }
     }
 
     /// Brings the replica to the snapshot that a read should see. Returns whether it may fetch.

@@ -112,6 +112,13 @@ impl Replica {
     }
 }
 
+impl WriteTransaction {
+    /// Returns whether it is an attempt of a [`TransactionRunner`].
+    pub(crate) fn is_runner_attempt(&self) -> bool {
+        self.record.is_some()
+    }
+}
+
 impl TransactionRunner {
     /// Creates the runner of one transaction in `strict` or `checked` mode.
     pub fn new(replica: &Replica, options: &WriteOptions) -> Result<Self> {

@@ -112,6 +112,8 @@ pub struct WriteTransaction {
     open: OpenTransaction,
     replica: Replica,
     options: WriteOptions,
+    /// Whether the application has named no mode, which `options` no longer shows.
+    is_default_mode: bool,
     is_online: bool,
     changed_row_count: u64,
     /// The size of the statements in `open`, without and with their large parameters.
@@ -186,6 +188,7 @@ impl Replica {
             reservation,
             replica: self.clone(),
             options: options.clone().with_mode(attempt.mode),
+            is_default_mode: attempt.is_default_mode,
             is_online: attempt.is_online,
             changed_row_count: 0,
             byte_counts: (0, 0),
@@ -392,7 +395,9 @@ impl WriteTransaction {
     }
 
     /// Commits as [`Replica::submit_script`] does.
-    pub fn submit(self) -> Result<PendingWrite> {
+    pub fn submit(mut self) -> Result<PendingWrite> {
+        // The application receives a `StaleSnapshot` from the handle.
+        self.is_default_mode = false;
         self.submit_claimed().map(PendingWrite::release_claim)
     }
 
@@ -409,6 +414,7 @@ impl WriteTransaction {
         let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let mut attempt = Attempt::new(&self.replica, &self.options, self.is_online);
+        attempt.is_default_mode = self.is_default_mode;
         attempt.ticket = ticket.filter(|_| execution.is_write);
         if let Some(record) = &self.record {
             let mut record = record.lock();

@@ -83,7 +83,10 @@ impl Replica {
     /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
     /// its way, so that many can be in flight. They take effect in the order of these calls.
     pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
-        self.submit_claimed_script(script, options).map(PendingWrite::release_claim)
+        check_transaction_control(script)?;
+        // The application receives a `StaleSnapshot` from the handle.
+        let attempt = Attempt { is_default_mode: false, ..Attempt::new(self, options, true) };
+        self.start_write(script, &attempt).map(PendingWrite::release_claim)
     }
 
     /// Like [`Self::submit_script`], for a caller that waits for the outcome at once. While the handle

@@ -364,6 +364,9 @@ impl Device {
                 self.state.cache_staged_pages(&pages.clone());
             }
         }
+        if self.state.convert_stale_write(id, &outcome) {
+            return;
+        }
         let may_have_held_writes = self.window.has_write_limit();
         self.window.record_outcome(&outcome);
         self.state.apply_outcome(id, outcome);
