@@ -11,6 +11,7 @@ mod exclusive;
 mod renewal;
 mod reservation;
 mod retry;
+mod seen_moves;
 mod signal;
 mod sync;
 mod trailing;
@@ -37,7 +38,8 @@ use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offli
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub(crate) use self::{
-    renewal::RenewedReservation, retry::Retry, watcher::Watcher, writer::WriterGuard,
+    renewal::RenewedReservation, retry::Retry, seen_moves::SeenMoveCount, watcher::Watcher,
+    writer::WriterGuard,
 };
 use self::{signal::Signal, writer::WriterLock};
 use crate::{Client, ReplicaOptions, staleness::Timestamp, view::View};
@@ -64,6 +66,7 @@ pub(crate) struct Shared {
     device: Device,
     /// The snapshot with the live entries applied, so that they are not replayed for every read.
     pub cached_view: Option<View>,
+    pub seen_move_count: SeenMoveCount,
     /// When the last successful sync with a report was requested.
     pub last_sync_start: Option<Timestamp>,
     #[cfg(feature = "sql")]
@@ -115,6 +118,7 @@ impl Engine {
         let shared = Shared {
             device: Device::new(state),
             cached_view: None,
+            seen_move_count: Some(0),
             last_sync_start: None,
             #[cfg(feature = "sql")]
             live: Default::default(),

@@ -261,6 +261,7 @@ impl PageTransaction {
             base_lsn: Some(self.reader.view.snapshot.id.lsn),
             identity: self.reader.view.identity,
             is_online,
+            seen_move_count: engine.lock().seen_move_count,
             start_statistics: self.start_statistics,
             ..Submission::default()
         };
@@ -272,5 +273,9 @@ impl Drop for PageTransaction {
     fn drop(&mut self) {
         let mut shared = self.reader.engine.lock();
         shared.state.get_cache().get_working_set().learn_pages(&self.reader.touched, true);
+        // A transaction that has ended with `StaleSnapshot` is no read of the current snapshot.
+        if !self.reader.touched.is_empty() && shared.seen_move_count.is_some() {
+            shared.mark_view_seen(&self.reader.view);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Access, Digest, Error, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
+    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
     script::{ReadToken, Rows},
     wire::WriteRef,
 };
@@ -11,7 +11,7 @@ use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, VolumeIdenti
 
 use crate::{
     Statistics, WriteOptions, WriteResult, WriteStatus,
-    engine::{Engine, Retry, Ticket, Watcher},
+    engine::{Engine, Retry, SeenMoveCount, Ticket, Watcher},
     reader::PageReader,
 };
 
@@ -42,6 +42,10 @@ pub(crate) struct Submission {
     pub base_lsn: Option<Lsn>,
     /// The history that the write was made on, if the replica had one.
     pub identity: Option<VolumeIdentity>,
+    /// What the application had seen before its call. `None` exempts a `strict` write from that check.
+    pub seen_move_count: SeenMoveCount,
+    /// Whether a read token states the reads that the write is based on.
+    pub has_read_token: bool,
     /// The results of the script's `based_on` queries after the write.
     pub successor_token: Option<ReadToken>,
     pub rows: Rows,
@@ -129,6 +133,13 @@ impl Engine {
         let (watcher, claim, lsn) = self.update(|shared| {
             if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
                 bail!(VolumeRecreated, "the replica was reset during this transaction");
+            }
+            if is_strict && !submission.has_read_token {
+                shared.check_moves_are_seen(submission.seen_move_count)?;
+            }
+            if shared.seen_move_count.is_none() || is_strict && submission.seen_move_count.is_none()
+            {
+                shared.mark_moves_seen();
             }
             // Marking it now saves the second fsync before the request. But a move waits for a marked write.
             entry.is_sent = submission.is_online && !shared.may_hold_write(&entry);
@@ -240,7 +251,7 @@ impl PendingWrite {
                 (rows, self.own_commit.is_some_and(|(_, base_lsn)| base_lsn == *lsn))
             }
             Outcome::Refused(error) => {
-                self.finish_refusal(id);
+                self.finish_refusal(id, error);
                 return Err(error.clone());
             }
         };
@@ -327,8 +338,9 @@ impl PendingWrite {
     }
 
     /// Removes the write, or marks it as reported, since its error is about to be returned.
-    fn finish_refusal(&self, id: TransactionId) {
+    fn finish_refusal(&self, id: TransactionId, error: &Error) {
         self.engine.update(|shared| {
+            shared.seen_move_count.take_if(|_| error.kind == ErrorKind::StaleSnapshot);
             let state = shared.state.find_entry(id).map(|entry| &entry.state);
             if self.is_removed_on_refusal && matches!(state, Some(EntryState::Refused { .. })) {
                 shared.state.forget_refused_entry(id);

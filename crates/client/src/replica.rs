@@ -260,7 +260,10 @@ impl Replica {
                     state.schedule_reset();
                 }
             })?;
-        engine.lock().last_sync_start = Some(time);
+        let mut shared = engine.lock();
+        shared.last_sync_start = Some(time);
+        shared.mark_moves_seen();
+        drop(shared);
         if !are_pins_traced {
             #[cfg(feature = "sql")]
             self.trace_pins()?;

@@ -95,6 +95,8 @@ pub(crate) struct View {
     /// An earlier entry without a recording was made on an earlier snapshot, so it cannot run here.
     #[cfg_attr(not(feature = "sql"), expect(dead_code))]
     pub first_recordable_sequence: u64,
+    /// The replica's count of foreign moves when the view was created.
+    pub foreign_move_count: u64,
     /// The replica's count of fetched pages when the view was created.
     fetched_page_count: u64,
     /// Whether the last page stands for all unknown ones: see `unknown_page.rs`.
@@ -128,6 +130,7 @@ impl View {
             progress: Progress { resident_page_count, ..Progress::default() },
             completion_error: None,
             first_recordable_sequence: shared.state.get_first_recordable_sequence(),
+            foreign_move_count: shared.state.get_foreign_move_count(),
             fetched_page_count: shared.fetched_page_count,
             has_unknown_page: false,
             outbox_version: shared.state.get_outbox_version(),

@@ -44,6 +44,8 @@ pub struct ReplicaState {
     /// See [`DeviceStore::get_instance_id`]. A lease's id on the wire is the stored one XOR this.
     pub(crate) instance_id: u64,
     pub(crate) script_file: ScriptFile,
+    /// See [`Self::get_foreign_move_count`].
+    pub(crate) foreign_move_count: u64,
     pub read_predictor: ReadPredictor,
     /// The pins of live queries, which are not stored. They have no name in common with the others.
     watch_pins: BTreeMap<String, Script>,
@@ -69,6 +71,7 @@ impl ReplicaState {
             attempt_leases: Vec::new(),
             instance_id: store.get_instance_id(),
             script_file: ScriptFile::new(store.open_file("outbox")?)?,
+            foreign_move_count: 0,
             read_predictor: ReadPredictor::default(),
             watch_pins: BTreeMap::new(),
             holds: Vec::new(),
@@ -253,6 +256,12 @@ impl ReplicaState {
         self.ledger.commit_changes(vec![Change::Pinned(name.to_owned(), script.map(Box::new))])
     }
 
+    /// Counts the *foreign moves* since the replica was opened: each reset, and each move over a commit
+    /// that is not one of its own writes.
+    pub fn get_foreign_move_count(&self) -> u64 {
+        self.foreign_move_count
+    }
+
     /// Returns the number of resets since the replica was created.
     pub fn get_reset_count(&self) -> u32 {
         self.ledger.reset_count
@@ -282,6 +291,7 @@ impl ReplicaState {
             return Ok(false);
         }
         self.ledger.commit_changes(vec![Change::Reset, Change::ResetReportDue(true)])?;
+        self.foreign_move_count += 1;
         let failures = self.iterate_entries().filter_map(|entry| {
             Some((entry.get_id(), Outcome::Refused(entry.state.describe_failure()?)))
         });

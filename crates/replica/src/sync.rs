@@ -373,9 +373,24 @@ impl ReplicaState {
             }
         }
         changes.push(Change::Moved { snapshot, lease_id: *lease_id });
+        let is_foreign = self.has_foreign_commit_until(snapshot.id.lsn);
         self.ledger.commit_changes(changes)?;
+        self.foreign_move_count += u64::from(is_foreign);
         drop(transfer);
         self.reclaim_space();
         Ok(snapshot)
+    }
+
+    /// Returns whether a commit after the replica's snapshot, up to `end_lsn`, is not in the outbox.
+    fn has_foreign_commit_until(&self, end_lsn: Lsn) -> bool {
+        let (Some(start_lsn), entries) = (self.get_lsn(), &self.ledger.entries) else {
+            return false;
+        };
+        let applied = entries.get_index().committed.iter();
+        let own_commits =
+            (applied.take_while(|(lsn, _)| *lsn <= end_lsn)).filter(|(lsn, sequence)| {
+                *lsn > start_lsn && entries.get_entry(*sequence).get_commit().is_some()
+            });
+        (own_commits.count() as u64) < end_lsn - start_lsn
     }
 }

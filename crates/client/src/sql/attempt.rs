@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus,
-    engine::{Engine, Ticket},
+    engine::{Engine, Retry, SeenMoveCount, Ticket},
     pending_write::Submission,
     view::View,
 };
@@ -44,13 +44,18 @@ pub(super) struct Attempt<'a> {
     /// Lets a `strict` write be built without the background writes that it commutes with.
     pub may_overtake: bool,
     pub start_statistics: Statistics,
+    /// What the application had seen before its call. `None` if it has asked for a sync or a rerun.
+    pub seen_move_count: SeenMoveCount,
     /// The view and script of a local run that assumed a constraint to hold.
     pub unchecked_run: Cell<Option<(View, Arc<Script>)>>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(replica: &Replica, options: &'a WriteOptions, may_send: bool) -> Self {
-        let is_online = may_send && !replica.engine.lock().is_offline;
+        let shared = replica.engine.lock();
+        let is_online = may_send && !shared.is_offline;
+        let seen_move_count = shared.seen_move_count.filter(|_| !options.retry && !options.reserve);
+        drop(shared);
         let default_mode =
             if is_online { replica.get_default_write_mode() } else { WriteMode::Checked };
         Self {
@@ -63,6 +68,7 @@ impl<'a> Attempt<'a> {
             allows_no_change: false,
             may_overtake: false,
             start_statistics: replica.engine.get_statistics(),
+            seen_move_count,
             unchecked_run: Cell::default(),
         }
     }
@@ -98,6 +104,7 @@ impl<'a> Attempt<'a> {
             is_background: self.options.is_background,
             ticket: self.ticket.clone(),
             start_statistics: self.start_statistics,
+            seen_move_count: self.seen_move_count,
             ..Submission::default()
         }
     }
@@ -345,7 +352,8 @@ impl Replica {
     ) -> Result<PendingWrite> {
         let may_be_repetition = attempt.reference.is_supplied
             && attempt.is_online
-            && (is_terminal_error(&error) || error.kind == ErrorKind::Blocked);
+            && (is_terminal_error(&error)
+                || matches!(error.kind, ErrorKind::Blocked | ErrorKind::StaleSnapshot));
         match may_be_repetition {
             true => self.fetch_earlier_success(attempt, digest)?.ok_or(error),
             false => Err(error),
@@ -399,7 +407,8 @@ impl Replica {
         };
         // No entry stands for this write, so only the snapshot can show it to a read.
         if self.engine.lock().state.get_lsn() < Some(lsn) {
-            self.sync_before_write(&[])?;
+            let result = self.engine.sync(&[], None, &mut Retry::new(&self.engine));
+            result.map_err(|error| error.with_unknown_outcome(id))?;
         }
         // Release 0.2.0 recorded no rows for pages.
         let rows = if rows == Rows::default() {
@@ -485,6 +494,7 @@ impl Replica {
         // A failure to extend the view must not fail the write. The next read replays it.
         let is_applied = (!is_strict || script.based_on.is_some())
             && session.apply_changes(execution.changes.as_ref()).is_ok();
+        let has_read_token = script.based_on.is_some();
         let token = script.based_on.as_ref().filter(|_| is_applied);
         session.get_reader().may_fetch = false;
         let successor_token = token.and_then(|token| session.repeat_queries(token).ok());
@@ -496,6 +506,7 @@ impl Replica {
         let submission = Submission {
             base_lsn: Some(lsn),
             identity: session.get_view().identity,
+            has_read_token,
             successor_token,
             rows,
             ..attempt.create_submission()

@@ -68,6 +68,12 @@ fn is_portable_query(statement: &Statement) -> bool {
 }
 
 impl Session {
+    /// Notes that the application reads the session's view.
+    pub(super) fn mark_view_seen(&mut self) {
+        let reader = self.get_reader();
+        reader.engine.lock().mark_view_seen(&reader.view);
+    }
+
     /// Returns the result of the read `execution`. `start` is the network use before it.
     pub(super) fn convert_execution(
         &mut self,
@@ -77,6 +83,7 @@ impl Session {
         let Execution { rows, earlier_rows, read_token, .. } = execution;
         let mut read_token = read_token.unwrap_or_default();
         self.complete_token(&mut read_token);
+        self.mark_view_seen();
         let statistics = self.get_reader().engine.get_statistics().subtract_earlier(start);
         QueryResult { rows, earlier_rows, read_token, view: self.get_view_info(), statistics }
     }
@@ -202,7 +209,7 @@ impl Replica {
         let early_result = early_result.filter(|it| is_confirmed && it.0 == view.snapshot);
         if let Some((_, mut rows)) = early_result {
             self.engine.complete_token(&mut rows.read_token, &view);
-            return self.convert_early_rows(script, *rows, view.get_info(), start);
+            return self.convert_early_rows(script, *rows, &view, start);
         }
         self.run_on_view(script, view, may_fetch, true, start)
     }
@@ -233,7 +240,7 @@ impl Replica {
         if let Some(mut rows) = session.get_reader().early_rows.take() {
             *rows.pages |= &*session.get_reader().touched;
             session.complete_token(&mut rows.read_token);
-            return self.convert_early_rows(script, *rows, session.get_view().get_info(), start);
+            return self.convert_early_rows(script, *rows, session.get_view(), start);
         }
         // Unless a page of the snapshot is missing, a miss was caused by the view.
         let is_miss = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
@@ -257,12 +264,13 @@ impl Replica {
         &self,
         script: &Script,
         QueryRows { statements, read_token, pages }: QueryRows,
-        view: ViewInfo,
+        view: &View,
         start: Statistics,
     ) -> Result<QueryResult> {
         let mut earlier_rows: Vec<Rows> = statements.into_iter().map(Into::into).collect();
         let Some(rows) = earlier_rows.pop() else { bail!(Internal, "a reply has no statement") };
         let mut shared = self.engine.lock();
+        shared.mark_view_seen(view);
         let working_set = shared.state.get_cache().get_working_set();
         if pages.len() <= MAX_LEARNED_PAGE_COUNT {
             working_set.learn_pages(&pages, false);
@@ -270,7 +278,7 @@ impl Replica {
         }
         drop(shared);
         let statistics = self.engine.get_statistics().subtract_earlier(start);
-        Ok(QueryResult { rows, earlier_rows, read_token, view, statistics })
+        Ok(QueryResult { rows, earlier_rows, read_token, view: view.get_info(), statistics })
     }
 
     /// Opens the session of a read that cannot be repeated.

@@ -132,7 +132,8 @@ impl Replica {
         self.begin_read_in(self.open_read_session(options)?)
     }
 
-    fn begin_read_in(&self, session: Session) -> Result<ReadTransaction> {
+    fn begin_read_in(&self, mut session: Session) -> Result<ReadTransaction> {
+        session.mark_view_seen();
         let script = self.pin_script_environment(&Script::default());
         let open = OpenTransaction::begin(session, script, create_read_options())?;
         Ok(ReadTransaction(open, self.settings.clone()))
@@ -309,6 +310,9 @@ impl WriteTransaction {
         if self.options.mode == Some(WriteMode::Strict) {
             self.limit_kept_statements();
         }
+        if !output.rows.columns.is_empty() && !may_write(&statement.sql) {
+            self.open.session.mark_view_seen();
+        }
         Ok(output.rows)
     }
 
@@ -418,7 +422,7 @@ impl WriteTransaction {
         attempt.ticket = ticket.filter(|_| execution.is_write);
         if let Some(record) = &self.record {
             let mut record = record.lock();
-            attempt.reference.id = record.transaction_id;
+            (attempt.reference.id, attempt.seen_move_count) = (record.transaction_id, None);
             self.writer.set_attempt_id(record.transaction_id);
             attempt.ticket = execution.is_write.then(|| record.take_ticket()).flatten();
             record.prefetch_scripts = list_prefetch_scripts(Some(&script));

@@ -1,0 +1,43 @@
+//! Keeps a sync that the application has not requested from changing the base of a `strict` write.
+//!
+//! Such a sync follows a write, or precedes a `strict` one. If it brings another device's commit, a
+//! write that the application has computed from an earlier read would run on that commit and overwrite it.
+//!
+//! Invariant: a `strict` write is queued only if the application has seen every *foreign move* before
+//! its call, unless the write has a read token or runs again on request.
+
+use lazypage_core::{Result, bail};
+
+use super::Shared;
+use crate::view::View;
+
+/// The replica's count of foreign moves when the application last read or synced. It is `None` after
+/// `StaleSnapshot` from the servers: the application then knows that its reads are outdated.
+pub(crate) type SeenMoveCount = Option<u64>;
+
+impl Shared {
+    /// Notes that the application has read `view`.
+    pub fn mark_view_seen(&mut self, view: &View) {
+        self.seen_move_count = self.seen_move_count.max(Some(view.foreign_move_count));
+    }
+
+    /// Notes that the application knows of every move so far.
+    pub fn mark_moves_seen(&mut self) {
+        self.seen_move_count = Some(self.state.get_foreign_move_count());
+    }
+
+    /// Fails with `StaleSnapshot` if a foreign move has followed `seen_count`. A repetition of the write
+    /// then passes, as it does after that error from the servers.
+    pub fn check_moves_are_seen(&mut self, seen_count: SeenMoveCount) -> Result<()> {
+        if seen_count.is_some_and(|count| count < self.state.get_foreign_move_count()) {
+            self.mark_moves_seen();
+            bail!(
+                StaleSnapshot,
+                "another device has committed since this replica's last read or sync; the replica \
+                 is now at LSN {}",
+                self.state.get_lsn().unwrap_or(0)
+            );
+        }
+        Ok(())
+    }
+}
