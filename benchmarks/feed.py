@@ -81,7 +81,7 @@ def record_lags(lines: IO[bytes], lags_ms: list[float]) -> None:
 def measure_consumer(cluster: Cluster) -> str:
     lags_ms: list[float] = []
     cluster.run_command("feed", "create", "benchmark")
-    command = cluster.build_command("feed", "consume", "benchmark", "--follow")
+    command = cluster.build_command("feed", "consume", "benchmark", "--follow", "--", "cat")
     with subprocess.Popen(command, stdout=subprocess.PIPE) as consumer:
         reader = threading.Thread(target=record_lags, args=(consumer.stdout, lags_ms))
         reader.start()

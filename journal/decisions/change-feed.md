@@ -48,6 +48,26 @@ target of 2 s. Not built.
 
 The node that a consumer contacts holds the replies of up to 32 shards. So a reply omits a commit above 1 MiB, and the client asks for that one by itself.
 
+## One volume never stops the others
+
+Release 0.4.0 failed the whole read for one expired or damaged volume, and for one shard without a leader.
+
+| Option | Verdict |
+| --- | --- |
+| A list of errors in the batch | An older client would skip it, and silently miss a volume. It needs a flag in the request. Not built |
+| An incomplete commit at the head of an expired volume | It replaces the promised `SnapshotExpired`, and does not fit a transient error. Not built |
+| **The reply has the batches, and then the error** | Chosen. No message changes, and an older client fails as before. `Unavailable` still makes the client try another node |
+
+`read_commits` has one result. If it failed only without other commits, a busy cluster would never report the error. So calls alternate, and the
+first call of a process returns the commits. A service that exits at the error still advances with each restart.
+
+An acknowledgement goes to every shard, because a volume id does not name its shard. Each shard replies how many positions are its own, and the
+contacted node answers once the sum is complete. Shard ids in the request would have changed `FeedOperation`, which is a stored format.
+
+A shard stops a batch after 0.5 s, and cancels a comparison after 1 s. That commit is sent like one above 1 MiB, and the client requests it on a thread.
+The first version had one such thread. A volume whose objects answered 503 held it for two minutes, so there are four.
+The shard does not know of that request, so each batch repeats 1 s of the comparison until the commit is acknowledged.
+
 ## Cost
 
 `benchmarks/feed.py` alternates windows of 12 s without and with `feed consume --follow`, at 3,000 `checked` commits/s on 6,000 volumes. Release builds
@@ -64,8 +84,6 @@ Without a consumer, a commit tests whether one map is empty.
 ## What is left
 
 - A commit above 64 MiB has no rows. Streaming them would lift that, but the interface is one value for each commit.
-- One unavailable shard delays the commits of all. A read could skip a shard without a leader, and set `has_more`. But an acknowledgement goes to every
-  shard, because a volume id does not name its shard. It would need the shard ids from the read, and `FeedOperation` is also a stored format.
 - The deletion of a volume is no event, since it has no LSN to acknowledge.
 
 ## Tests
@@ -73,4 +91,5 @@ Without a consumer, a commit tests whether one map is empty.
 - `crates/sqlite-format/tests/snapshots.rs` compares generated changes with SQLite's queries, and damages pages.
 - `crates/cli/tests/end_to_end/feed.rs` builds a plain SQLite copy from the feed alone, and compares it with every snapshot. It runs the generated
   applications while nodes are killed, with a retention of 1 s and constant collection.
+- `feed/failing_volume_does_not_stop_others`, `feed/leaderless_shard_does_not_stop_others` and `feed/slow_commit_does_not_stop_others`.
 - `extension/feed_lists_extension_commits`.

@@ -220,9 +220,10 @@ impl Client {
         name: &str,
         retention: Option<Duration>,
     ) -> PyResult<()> {
-        let retention =
-            retention.unwrap_or(lazypage_client::admin::feed::DEFAULT_CONSUMER_RETENTION);
-        run_blocking(py, || self.0.get_admin().create_consumer(name, retention))
+        run_blocking(py, || match retention {
+            Some(retention) => self.0.get_admin().create_consumer(name, retention),
+            None => self.0.get_admin().ensure_consumer(name),
+        })
     }
 
     fn delete_consumer(&self, py: Python<'_>, name: &str) -> PyResult<()> {

@@ -68,20 +68,22 @@ impl Admin {
     /// The error of a change has `may_be_applied`, unless the servers have refused every attempt.
     fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
         let (may_change_state, mut has_unanswered_attempt) = (request.may_change_state(), false);
-        let result = self.repeat_request(request, is_bulk, |error| {
+        let result = self.repeat_request(request, is_bulk, |_, error| {
             // A node of release 0.4.0 can answer `Overloaded` in place of an outcome.
             has_unanswered_attempt |=
                 error.may_be_applied || error.kind.is_transient() || error.kind.can_follow_effect();
+            false
         });
         result.map_err(|it| it.with_possible_effect(may_change_state && has_unanswered_attempt))
     }
 
-    /// Passes the error of each attempt to `on_failure`.
+    /// Passes the frames and the error of each failed attempt to `accepts_failure`. If that returns true,
+    /// the result is those frames and a `Frame::Error`.
     fn repeat_request(
         &self,
         request: Request,
         is_bulk: bool,
-        mut on_failure: impl FnMut(&Error),
+        mut accepts_failure: impl FnMut(&[Frame], &Error) -> bool,
     ) -> Result<Vec<Frame>> {
         let token = self.client.as_ref().map(|client| client.get_token().to_string());
         let mut envelope = Envelope { token: token.unwrap_or_else(|| self.token.clone()), request };
@@ -99,10 +101,16 @@ impl Admin {
                     (has_pages, deadline) = (true, self.transport.sleep(self.timeout));
                 }
             });
-            let result: Result<_> = frames.map(|frame| frame.and_then(reject_undecided)).collect();
-            let result = result.inspect_err(&mut on_failure);
+            let mut reply = Vec::new();
+            let result = (frames.map(|frame| frame.and_then(reject_undecided)))
+                .try_for_each(|frame| frame.map(|frame| reply.push(frame)));
             partial_reply_count += u32::from(has_pages);
             let error: Error = match result {
+                Ok(()) => return Ok(reply),
+                Err(error) if accepts_failure(&reply, &error) => {
+                    reply.push(Frame::Error(error));
+                    return Ok(reply);
+                }
                 Err(error) if ErrorKind::is_transient(error.kind) => error,
                 Err(error) if error.kind == ErrorKind::TokenExpired => {
                     match refreshing_client.take() {
@@ -113,7 +121,7 @@ impl Admin {
                         _ => return Err(error),
                     }
                 }
-                result => return result,
+                Err(error) => return Err(error),
             };
             // This answer may follow an upload that took longer than the timeout.
             if error.kind == ErrorKind::Overloaded && backoff.get_failure_count() == 0 {

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use lazypage_core::{
     Result, bail, error,
     format::{Input, encode_value},
-    wire::{ClusterOperation, Envelope, Frame, Operation, Request, decode_envelope},
+    wire::{ClusterOperation, Envelope, FeedOperation, Frame, Operation, Request, decode_envelope},
 };
 use lazypage_placement::LostNodes;
 use lazypage_shard::Shard;
@@ -40,6 +40,8 @@ use crate::{
 
 /// How long a request waits for a leader before the device is told to try elsewhere.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same for a consumer's read, whose reply waits for all shards. The consumer repeats it.
+const FEED_LEADER_TIMEOUT: Duration = Duration::from_millis(200);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How often in each keep-alive interval a forwarded call checks that its target still leads.
 const LEADER_CHECKS_PER_INTERVAL: u32 = 10;
@@ -176,7 +178,13 @@ pub async fn route_request(
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) -> Result<()> {
-    let deadline = Instant::now() + LEADER_TIMEOUT;
+    let deadline = Instant::now()
+        + match request.request {
+            Request::Cluster(ClusterOperation::Feed(FeedOperation::Read { .. })) => {
+                FEED_LEADER_TIMEOUT
+            }
+            _ => LEADER_TIMEOUT,
+        };
     loop {
         if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
             let Some(other_id) = find_other_shard(node, &shard, &request.request).await? else {

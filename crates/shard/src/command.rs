@@ -135,6 +135,8 @@ pub(crate) enum Operation {
     AdoptVolume {
         source_generation: u32,
         volume: Arc<Volume>,
+        /// The consumers of the change feed get its head as a commit that is not complete.
+        notifies_consumers: bool,
     },
     /// Ends a rebuild, and lets the sweep delete unreferenced objects from this generation on.
     AdoptGenerations {

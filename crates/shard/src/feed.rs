@@ -3,14 +3,16 @@
 use std::ops::RangeInclusive;
 
 use lazypage_core::{
-    Lsn, Outcome, OutcomeRecord, Result, VolumeId, bail, error,
+    Lsn, Outcome, OutcomeRecord, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
-    wire::{CommitInfo, ConsumerInfo, FeedOperation, SnapshotInfo},
+    wire::{CommitInfo, CommitKind, ConsumerInfo, FeedOperation, SnapshotInfo},
 };
 
 use crate::{Shard, SnapshotView, command::Operation, state::Volume};
 
 const MAX_CONSUMER_RETENTION_DAYS: u64 = 30;
+/// The cluster version from which commands have `extends_unread_commits` and `notifies_consumers`.
+pub(crate) const FEED_CLUSTER_VERSION: u32 = 5;
 
 /// The commits of one volume that a consumer has not acknowledged.
 #[derive(Clone, Debug)]
@@ -21,8 +23,8 @@ pub struct UnreadCommits {
     pub volume_id: VolumeId,
     /// It ends at the head.
     pub lsns: RangeInclusive<Lsn>,
-    /// The first snapshot of a fork, if `lsns` starts with that.
-    pub fork: Option<CommitInfo>,
+    /// The first snapshot of a fork or of an adopted volume, if `lsns` starts with that.
+    pub first_snapshot: Option<(CommitInfo, CommitKind)>,
 }
 
 /// What a consumer has not acknowledged on one shard.
@@ -35,31 +37,67 @@ pub struct FeedBacklog {
 }
 
 impl Shard {
-    /// Logs an operation that creates or deletes a consumer, or acknowledges commits.
-    pub async fn apply_feed_operation(&self, mut operation: FeedOperation) -> Result<()> {
-        match &mut operation {
-            FeedOperation::Create { consumer, retention_ms, .. } => {
-                check_name(consumer)?;
-                if *retention_ms > MAX_CONSUMER_RETENTION_DAYS * 24 * 60 * 60 * 1000 {
-                    bail!(
-                        LimitExceeded,
-                        "the retention is above the limit of {MAX_CONSUMER_RETENTION_DAYS} days"
-                    );
-                }
-            }
-            FeedOperation::Acknowledge { consumer, positions } => {
-                let state = self.lock_state();
-                let purges = &state.get_consumer(consumer)?.purges;
-                positions.retain(|(id, _)| {
-                    state.get_stored_volume(*id).is_ok() || purges.contains_key(id)
-                });
-                if positions.is_empty() {
-                    return Ok(());
-                }
-            }
-            _ => {}
-        }
+    async fn propose_feed_operation(&self, operation: FeedOperation) -> Result<()> {
         self.propose_operation(Operation::Feed(operation)).await.map(drop)
+    }
+
+    /// Creates a consumer, or changes its retention.
+    pub async fn create_consumer(
+        &self,
+        transaction_id: TransactionId,
+        consumer: &str,
+        retention_ms: u64,
+    ) -> Result<()> {
+        check_name(consumer)?;
+        if retention_ms > MAX_CONSUMER_RETENTION_DAYS * 24 * 60 * 60 * 1000 {
+            bail!(
+                LimitExceeded,
+                "the retention is above the limit of {MAX_CONSUMER_RETENTION_DAYS} days"
+            );
+        }
+        let extends_unread_commits = self.has_cluster_version(FEED_CLUSTER_VERSION);
+        let consumer = consumer.to_owned();
+        self.propose_feed_operation(FeedOperation::Create {
+            transaction_id,
+            consumer,
+            retention_ms,
+            extends_unread_commits,
+        })
+        .await
+    }
+
+    /// Deletes a consumer, if it exists.
+    pub async fn delete_consumer(
+        &self,
+        transaction_id: TransactionId,
+        consumer: &str,
+    ) -> Result<()> {
+        let consumer = consumer.to_owned();
+        self.propose_feed_operation(FeedOperation::Delete { transaction_id, consumer }).await
+    }
+
+    /// Releases the commits up to those of `positions` that are of this shard, and returns their number.
+    pub async fn acknowledge_commits(
+        &self,
+        consumer: &str,
+        positions: &[(VolumeId, Lsn)],
+    ) -> Result<usize> {
+        let positions = {
+            let state = self.lock_state();
+            let purges = &state.get_consumer(consumer)?.purges;
+            let is_local = |id| state.get_stored_volume(id).is_ok() || purges.contains_key(&id);
+            Vec::from_iter(positions.iter().copied().filter(|&(id, _)| is_local(id)))
+        };
+        let (consumer, count) = (consumer.to_owned(), positions.len());
+        if count > 0 {
+            self.propose_feed_operation(FeedOperation::Acknowledge { consumer, positions }).await?;
+        }
+        Ok(count)
+    }
+
+    /// Returns the first commit of a volume that `consumer` has not acknowledged, if there is one.
+    pub fn get_unread_lsn(&self, consumer: &str, volume_id: VolumeId) -> Option<Lsn> {
+        self.lock_state().get_stored_volume(volume_id).ok()?.get_unread_lsn(consumer)
     }
 
     /// Returns what `consumer` has not acknowledged in the applied state.
@@ -72,7 +110,7 @@ impl Shard {
                         name: name.to_string(),
                         volume_id,
                         lsns: *lsn..=*lsn,
-                        fork: None,
+                        first_snapshot: None,
                     },
                     *time_ms,
                 )
@@ -82,11 +120,14 @@ impl Shard {
             let (next_lsn, head) = (volume.get_unread_lsn(consumer)?, volume.head.snapshot);
             let origin =
                 volume.fork_origin.as_ref().filter(|origin| origin.snapshot.lsn == next_lsn);
+            let adoption = (volume.retention.get_feed_positions().get_adoption_time_ms(consumer))
+                .map(|time_ms| CommitInfo { lsn: next_lsn, time_ms, ..CommitInfo::default() });
+            let fork = origin.map(|origin| (origin.describe_commit(), CommitKind::Fork));
             Some(UnreadCommits {
                 name: volume.name.to_string(),
                 volume_id: head.volume_id,
                 lsns: next_lsn..=head.id.lsn,
-                fork: origin.map(|origin| origin.describe_commit()),
+                first_snapshot: adoption.map(|info| (info, CommitKind::Pages)).or(fork),
             })
         });
         Ok(FeedBacklog { volumes: volumes.collect(), purges: purges.collect() })

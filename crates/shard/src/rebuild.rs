@@ -294,7 +294,9 @@ impl Shard {
             Err(error) if error.kind == ErrorKind::Corrupt && rebuild.options.allow_damaged => {}
             result => result?,
         }
-        let operation = Operation::AdoptVolume { source_generation, volume: volume.into() };
+        let notifies_consumers = self.has_cluster_version(crate::feed::FEED_CLUSTER_VERSION);
+        let operation =
+            Operation::AdoptVolume { source_generation, volume: volume.into(), notifies_consumers };
         self.propose_in_term(names.term, operation).await.map(drop)
     }
 

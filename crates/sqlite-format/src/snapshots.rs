@@ -11,13 +11,17 @@ mod tree;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lazypage_core::{Digest, Error, PageIndex, PageSet, script::RowidSet, wire::StoredRecord};
+use lazypage_core::{
+    Digest, Error, PageIndex, PageSet,
+    script::{RowidSet, Value},
+    wire::StoredRecord,
+};
 pub use schema::{Schema, SchemaEntry, SchemaPages, TablePair};
 
 use crate::{
     btree::BtreePage,
     cells::{Cell, Header, PageNumber},
-    header::MAGIC,
+    header::{MAGIC, read_u32},
 };
 
 /// Pages that are read at a time.
@@ -26,6 +30,12 @@ const BATCH_BYTES: usize = 1 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 128;
 /// From this page count on, the first byte of an overflow page can equal the type of a b-tree page.
 const AMBIGUOUS_PAGE_COUNT: u32 = 1 << 25;
+
+/// Returns the limit on the memory of the decoded records, in which a NULL takes 32 bytes instead of 1.
+/// For `MAX_FEED_COMMIT_BYTES` it is 240 MiB. A client decodes a batch of up to 256 MiB.
+fn get_max_decoded_bytes(max_bytes: usize) -> usize {
+    (max_bytes / 4).saturating_mul(15)
+}
 
 /// The pages of one snapshot.
 pub trait PageSource: Sync {
@@ -88,6 +98,25 @@ impl<S: PageSource> Database<S> {
         }
         Ok(self.source.read_pages(&Vec::from_iter(numbers.iter().map(|number| number - 1))).await?)
     }
+
+    /// Returns the numbers of the pages in the freelist.
+    async fn list_free_pages(&self) -> Result<PageSet, Failure> {
+        let (mut numbers, header) = (PageSet::default(), self.get_header()?);
+        let mut trunk = header.first_freelist_trunk;
+        while trunk != 0 {
+            let page = self.read_pages(&[trunk]).await?.remove(0);
+            let read_number = |index: usize| read_u32(&page, 4 * index).ok_or(Failure::Malformed);
+            let leaves = (0..read_number(1)? as usize).map(|index| read_number(2 + index));
+            for number in leaves.chain([Ok(trunk)]) {
+                let number = number?;
+                if number > self.source.get_page_count() || !numbers.insert(number) {
+                    return Err(Failure::Malformed);
+                }
+            }
+            trunk = read_number(0)?;
+        }
+        Ok(numbers)
+    }
 }
 
 /// The records that only the old snapshot has, and those that only the new one has.
@@ -97,14 +126,21 @@ pub type RecordChanges = [Vec<StoredRecord>; 2];
 pub struct SnapshotComparison<'a, S> {
     databases: &'a [Database<S>; 2],
     remaining_bytes: usize,
+    remaining_decoded_bytes: usize,
     /// The overflow pages that the comparison has read, by number.
     overflow_pages: [PageSet; 2],
 }
 
 impl<'a, S: PageSource> SnapshotComparison<'a, S> {
-    /// The comparison fails with [`Failure::TooLarge`] once the changed records exceed `max_bytes`.
+    /// The comparison fails with [`Failure::TooLarge`] once the changed records exceed `max_bytes`,
+    /// or 3.75 times that in memory.
     pub fn new(databases: &'a [Database<S>; 2], max_bytes: usize) -> Self {
-        Self { databases, remaining_bytes: max_bytes, overflow_pages: Default::default() }
+        Self {
+            databases,
+            remaining_bytes: max_bytes,
+            remaining_decoded_bytes: get_max_decoded_bytes(max_bytes),
+            overflow_pages: Default::default(),
+        }
     }
 
     /// Returns the changes among `rowids` in a table that has rowids.
@@ -128,13 +164,13 @@ impl<'a, S: PageSource> SnapshotComparison<'a, S> {
         tables: &[[PageNumber; 2]],
         changed_pages: &PageSet,
     ) -> Result<Vec<RecordChanges>, Failure> {
-        let (remaining_bytes, overflow_pages) = (self.remaining_bytes, self.overflow_pages.clone());
+        let initial_state = Self { overflow_pages: self.overflow_pages.clone(), ..*self };
         let changes = self.compare_trees(tables, Some(changed_pages)).await?;
         if !self.has_unread_overflow_change(changed_pages).await? {
             return Ok(changes);
         }
         drop(changes);
-        (self.remaining_bytes, self.overflow_pages) = (remaining_bytes, overflow_pages);
+        *self = initial_state;
         self.compare_trees(tables, None).await
     }
 
@@ -176,13 +212,22 @@ impl<'a, S: PageSource> SnapshotComparison<'a, S> {
         let numbers = changed_pages.range(..page_count).map(|index| index + 1);
         let may_be_overflow =
             |page: &[u8]| page_count >= AMBIGUOUS_PAGE_COUNT || BtreePage::parse(1, page).is_none();
+        // Most commits have no such page, and so need no freelist.
+        let mut free_pages = None;
         for numbers in Vec::from_iter(numbers.filter(is_candidate)).chunks(old.get_batch_length()) {
             let pages =
                 old.read_pages(numbers).await?.into_iter().zip(new.read_pages(numbers).await?);
-            for (old_page, new_page) in pages {
+            for (&number, (old_page, new_page)) in numbers.iter().zip(pages) {
                 if old_page != new_page && may_be_overflow(&old_page) && may_be_overflow(&new_page)
                 {
-                    return Ok(true);
+                    let free_pages = match &free_pages {
+                        Some(free_pages) => free_pages,
+                        None => free_pages
+                            .insert([old.list_free_pages().await?, new.list_free_pages().await?]),
+                    };
+                    if !free_pages.iter().any(|pages| pages.contains(number)) {
+                        return Ok(true);
+                    }
                 }
             }
         }
@@ -234,6 +279,11 @@ impl<'a, S: PageSource> SnapshotComparison<'a, S> {
         let mut changes = RecordChanges::default();
         for (side, _, cell) in cells {
             let record = self.databases[side].read_record(&cell, &mut BTreeSet::new()).await?;
+            let decoded_bytes = cell.payload_bytes
+                + RECORD_OVERHEAD_BYTES
+                + record.values.len() * size_of::<Value>();
+            self.remaining_decoded_bytes =
+                self.remaining_decoded_bytes.checked_sub(decoded_bytes).ok_or(Failure::TooLarge)?;
             changes[side].push(record);
         }
         Ok(changes)

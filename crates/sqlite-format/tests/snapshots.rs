@@ -66,7 +66,7 @@ async fn compare_files(files: [File; 2], rowids: &RowidSet) -> Result<Vec<Record
     let databases = [Database::open(old).await?, Database::open(new).await?];
     let old_schema = databases[0].read_schema(&databases[0].find_schema_pages().await?).await?;
     let new_schema = databases[1].read_schema(&databases[1].find_schema_pages().await?).await?;
-    let (_, tables) = old_schema.compare_entries(&new_schema, |_| false);
+    let (_, tables) = old_schema.compare_entries(&new_schema, |_| false)?;
     let roots =
         Vec::from_iter(tables.iter().map(|(old, new)| [old.map_or(0, |old| old.root), new.root]));
     let create_comparison = || SnapshotComparison::new(&databases, 8 << 20);
@@ -139,6 +139,59 @@ fn generated_changes_are_found_and_damaged_pages_cause_no_panic() {
             let result = block_on(compare_files([old_file, damaged], &rowids));
             assert!(!matches!(result, Err(Failure::Source(_))));
             (old_file, old_rows) = (file, rows);
+        }
+    }
+}
+
+/// Returns the files before and after `change_sql`.
+fn create_files(setup_sql: &str, change_sql: &str) -> [File; 2] {
+    let path = tempfile::NamedTempFile::new().unwrap();
+    let connection = Connection::open(&path).unwrap();
+    let pragmas = format!("PRAGMA page_size = {PAGE_BYTES}; PRAGMA secure_delete = ON");
+    connection.execute_batch(&pragmas).unwrap();
+    [setup_sql, change_sql].map(|sql| {
+        connection.execute_batch(sql).unwrap();
+        File(std::fs::read(&path).unwrap().chunks(PAGE_BYTES).map(Bytes::copy_from_slice).collect())
+    })
+}
+
+fn build_series(row_count: usize) -> String {
+    format!("WITH series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {row_count})")
+}
+
+#[test]
+fn freed_overflow_pages_cause_no_read_of_unchanged_leaves() {
+    let setup_sql = format!(
+        "CREATE TABLE reading AS {} SELECT 'unchanged' FROM series;
+        CREATE TABLE draft AS {} SELECT randomblob(9000) FROM series",
+        build_series(1000),
+        build_series(30),
+    );
+    let mut files = create_files(&setup_sql, "DROP TABLE draft");
+    // The comparison fails if it reads the cells of one of these leaves.
+    let is_leaf = |page: &&mut Bytes| page[0] == 13 && page.ends_with(b"unchanged");
+    for File(pages) in &mut files {
+        let leaf = pages.iter_mut().rfind(is_leaf).unwrap();
+        *leaf = [&leaf[..3], &[0xff; PAGE_BYTES - 3]].concat().into();
+    }
+    let changes = block_on(compare_files(files, &RowidSet::default())).unwrap();
+    assert!(changes.iter().flatten().all(Vec::is_empty));
+}
+
+#[test]
+fn records_of_any_width_are_limited_by_their_memory() {
+    const MAX_DECODED_BYTES: usize = 30 << 20;
+    for column_count in [30, 300, 2000] {
+        let columns = Vec::from_iter((0..column_count).map(|index| format!("c{index}"))).join(", ");
+        let setup_sql = format!("CREATE TABLE wide ({columns})");
+        let max_row_count = MAX_DECODED_BYTES / (column_count * size_of::<Value>());
+        for (row_count, is_listed) in [(max_row_count * 3 / 4, true), (max_row_count + 1, false)] {
+            let sql =
+                format!("{} INSERT INTO wide (c0) SELECT 1 FROM series", build_series(row_count));
+            match block_on(compare_files(create_files(&setup_sql, &sql), &RowidSet::default())) {
+                Ok(changes) => assert!(is_listed && changes[0][1].len() == row_count),
+                Err(failure) => assert!(!is_listed && matches!(failure, Failure::TooLarge)),
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! `feed`. The commands that read print one JSON line for each commit, with or without `--json`.
 
+mod consume;
+
 use std::{
     io::{self, BufWriter, Write},
     time::Duration,
@@ -10,7 +12,7 @@ use clap::Subcommand;
 use lazypage_client::{
     admin::{
         Admin,
-        feed::{DEFAULT_CONSUMER_RETENTION, FeedCommit, Row, SchemaChange, SchemaObject},
+        feed::{FeedCommit, Row, SchemaChange, SchemaObject},
     },
     json::convert_value,
 };
@@ -37,20 +39,12 @@ pub enum FeedCommand {
     /// Start a consumer at the head of all volumes, or change its retention
     Create {
         consumer: String,
-        /// How long its unread commits are kept, up to 30d [default: 3d]
+        /// How long its unread commits are kept, up to 30d [default: unchanged, or 3d for a new one]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
-    /// Print a consumer's unread commits, and acknowledge each batch once it is written
-    Consume {
-        consumer: String,
-        /// Keep printing new commits
-        #[arg(long)]
-        follow: bool,
-        /// Print one batch, and leave it to `feed acknowledge`
-        #[arg(long, conflicts_with = "follow")]
-        no_acknowledge: bool,
-    },
+    /// Print a consumer's unread commits, or pass them to a program and acknowledge them
+    Consume(consume::ConsumeArguments),
     /// Release a consumer's commits of one volume
     Acknowledge {
         consumer: String,
@@ -76,22 +70,15 @@ pub fn run_feed_command(admin: &Admin, command: FeedCommand) -> Result<Report> {
             }
             Report::already_printed()
         }
-        FeedCommand::Consume { consumer, follow, no_acknowledge } => {
-            let mut consumer = admin.open_consumer(&consumer);
-            loop {
-                let commits = consumer.read_commits()?;
-                if !print_commits(&commits)? || no_acknowledge {
-                    break;
-                }
-                consumer.acknowledge_commits(&commits)?;
-                if !follow && consumer.has_caught_up() {
-                    break;
-                }
-            }
+        FeedCommand::Consume(arguments) => {
+            consume::run_consume_command(admin, arguments)?;
             Report::already_printed()
         }
         FeedCommand::Create { consumer, retention } => {
-            admin.create_consumer(&consumer, retention.unwrap_or(DEFAULT_CONSUMER_RETENTION))?;
+            match retention {
+                Some(retention) => admin.create_consumer(&consumer, retention)?,
+                None => admin.ensure_consumer(&consumer)?,
+            }
             Report::new(json!({ "name": consumer }), format!("created consumer {consumer}"))
         }
         FeedCommand::Acknowledge { consumer, volume, lsn, id } => {
@@ -125,12 +112,15 @@ pub fn run_feed_command(admin: &Admin, command: FeedCommand) -> Result<Report> {
     })
 }
 
+fn write_commits(output: impl Write, commits: &[FeedCommit]) -> io::Result<()> {
+    let mut output = BufWriter::new(output);
+    commits.iter().try_for_each(|commit| writeln!(output, "{}", convert_commit(commit)))?;
+    output.flush()
+}
+
 /// Returns false if the reader of the standard output has gone.
 fn print_commits(commits: &[FeedCommit]) -> io::Result<bool> {
-    let mut output = BufWriter::new(io::stdout().lock());
-    let result =
-        commits.iter().try_for_each(|commit| writeln!(output, "{}", convert_commit(commit)));
-    match result.and_then(|()| output.flush()) {
+    match write_commits(io::stdout().lock(), commits) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
         result => result.map(|()| true),
     }

@@ -222,7 +222,7 @@ fn the_command_prints_rows_and_skips_nothing_silently() {
     cli.run_ok("volume delete jobs");
     assert_eq!(read_lines(cli, "feed consume erp --no-acknowledge"), lines[1..]);
     cli.run_ok("volume delete jobs --purge");
-    let purges = read_lines(cli, "feed consume erp");
+    let purges = read_lines(cli, "feed consume erp -- cat");
     assert_eq!(
         (purges.len(), &purges[0]["lsn"], &purges[0]["events"]),
         (1, &json!(3), &json!(["purge"]))

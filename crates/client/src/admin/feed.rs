@@ -3,15 +3,16 @@
 //! A [`VolumeFeed`] reads one volume from an LSN. A [`Consumer`] reads all volumes, and the cluster
 //! keeps its position.
 
+mod consumer;
 mod layout;
 mod rows;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{executor::block_on, future::BoxFuture};
+pub use consumer::{Consumer, ConsumerBatch};
 pub use lazypage_core::wire::{CommitKind, ConsumerInfo, Omission, SchemaChange, SchemaObject};
 use lazypage_core::{
-    ErrorKind, Lsn, Result, TransactionId, VolumeId, error,
+    Lsn, Result, TransactionId, VolumeId, error,
     format::Input,
     wire::{AdminReply, ClusterOperation, FeedBatch, FeedOperation, Frame, VolumeAdminOperation},
 };
@@ -22,8 +23,6 @@ use super::{Admin, generate_id_bytes, history::convert_to_millis};
 
 /// How long a consumer's unread commits are kept unless its creation says otherwise.
 pub const DEFAULT_CONSUMER_RETENTION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
-/// A consumer that has caught up reads this often. Fewer and larger batches cost the servers less.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn decode_batches(frames: Vec<Frame>) -> Result<Vec<FeedBatch>> {
     let (mut batches, mut encoded) = (Vec::new(), Vec::new());
@@ -72,85 +71,6 @@ impl VolumeFeed {
     }
 }
 
-/// Reads the commits of all volumes, those of each volume in order. One process at a time should use a name.
-pub struct Consumer {
-    admin: Admin,
-    name: String,
-    decoder: CommitDecoder,
-    has_caught_up: bool,
-    /// Started with the last read, so the time to process its commits does not add to the lag.
-    poll_timer: Option<BoxFuture<'static, ()>>,
-}
-
-impl Consumer {
-    /// Returns whether the last read has returned every unacknowledged commit.
-    pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up
-    }
-
-    /// Returns the oldest commits that are not acknowledged, perhaps none. So it returns the same
-    /// ones again until [`Self::acknowledge_commits`]. Once it has caught up, it reads every 250 ms at most.
-    ///
-    /// Fails with `SnapshotExpired` while some volume's next commit is no longer retained.
-    pub fn read_commits(&mut self) -> Result<Vec<FeedCommit>> {
-        if let Some(timer) = self.poll_timer.take().filter(|_| self.has_caught_up) {
-            block_on(timer);
-        }
-        self.poll_timer = Some(self.admin.transport.sleep(POLL_INTERVAL));
-        let batches = decode_batches(
-            self.admin.manage_feed(FeedOperation::Read { consumer: self.name.clone() })?,
-        )?;
-        self.has_caught_up = !batches.iter().any(|batch| batch.has_more);
-        let mut commits = Vec::new();
-        let mut has_large_commit = false;
-        let mut stopped_id = None;
-        for mut commit in self.decoder.decode_commits(batches)? {
-            if commit.omission == Some(Omission::TooLarge) && stopped_id != Some(commit.volume_id) {
-                // One large commit for each call bounds the memory.
-                let is_first = !std::mem::replace(&mut has_large_commit, true);
-                match is_first.then(|| self.read_large_commit(&commit)).transpose()?.flatten() {
-                    Some(large_commit) => commit = large_commit,
-                    None => (stopped_id, self.has_caught_up) = (Some(commit.volume_id), false),
-                }
-            }
-            if stopped_id != Some(commit.volume_id) {
-                commits.push(commit);
-            }
-        }
-        Ok(commits)
-    }
-
-    /// Returns `None` if the volume has been purged.
-    fn read_large_commit(&mut self, commit: &FeedCommit) -> Result<Option<FeedCommit>> {
-        let operation = VolumeAdminOperation::ReadFeedCommit { lsn: commit.lsn };
-        match self.admin.manage_volume_by_id(&commit.volume, commit.volume_id, operation) {
-            Err(error) if error.kind == ErrorKind::VolumeNotFound => Ok(None),
-            frames => Ok(self.decoder.decode_commits(decode_batches(frames?)?)?.pop()),
-        }
-    }
-
-    /// Releases `commits`, and the earlier commits of their volumes.
-    pub fn acknowledge_commits(&self, commits: &[FeedCommit]) -> Result<()> {
-        self.acknowledge_positions(commits.iter().map(|commit| (commit.volume_id, commit.lsn)))
-    }
-
-    /// Releases the commits of each volume up to an LSN, whether they were read or not.
-    pub fn acknowledge_positions(
-        &self,
-        positions: impl IntoIterator<Item = (VolumeId, Lsn)>,
-    ) -> Result<()> {
-        let mut last_lsns = BTreeMap::<VolumeId, Lsn>::new();
-        for (volume_id, lsn) in positions {
-            last_lsns.entry(volume_id).and_modify(|last| *last = lsn.max(*last)).or_insert(lsn);
-        }
-        if last_lsns.is_empty() {
-            return Ok(());
-        }
-        let (consumer, positions) = (self.name.clone(), last_lsns.into_iter().collect());
-        self.admin.manage_feed(FeedOperation::Acknowledge { consumer, positions }).map(drop)
-    }
-}
-
 impl Admin {
     /// Opens the commits of the volume `name` after the LSN `since`. They need `write` access.
     ///
@@ -179,7 +99,8 @@ impl Admin {
     }
 
     /// Starts a consumer at the head of each volume, or changes the retention of an existing one. Its
-    /// unread commits are kept for `retention`, which is at most 30 days.
+    /// unread commits are kept for `retention`, which is at most 30 days. A longer retention also applies
+    /// to the commits that are unread, and a shorter one only to later commits.
     pub fn create_consumer(&self, name: &str, retention: Duration) -> Result<()> {
         let (transaction_id, retention_ms) =
             (TransactionId(generate_id_bytes()), convert_to_millis(retention));
@@ -187,8 +108,17 @@ impl Admin {
             transaction_id,
             consumer: name.to_owned(),
             retention_ms,
+            extends_unread_commits: false,
         })
         .map(drop)
+    }
+
+    /// Starts a consumer with [`DEFAULT_CONSUMER_RETENTION`]. An existing one keeps its retention.
+    pub fn ensure_consumer(&self, name: &str) -> Result<()> {
+        let existing = self.list_consumers()?.into_iter().find(|consumer| consumer.name == name);
+        // An interrupted creation has reached only some shards.
+        let retention = existing.map(|consumer| Duration::from_millis(consumer.retention_ms));
+        self.create_consumer(name, retention.unwrap_or(DEFAULT_CONSUMER_RETENTION))
     }
 
     /// Deletes a consumer, if it exists, and releases its unread commits.
@@ -215,13 +145,7 @@ impl Admin {
 
     /// Returns a handle of the consumer `name`, without a request. It needs `write` access to all volumes.
     pub fn open_consumer(&self, name: &str) -> Consumer {
-        Consumer {
-            admin: self.clone(),
-            name: name.to_owned(),
-            decoder: CommitDecoder::default(),
-            has_caught_up: false,
-            poll_timer: None,
-        }
+        Consumer::new(self.clone(), name.to_owned())
     }
 
     fn manage_feed(&self, operation: FeedOperation) -> Result<Vec<Frame>> {

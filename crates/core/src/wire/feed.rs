@@ -1,11 +1,12 @@
 //! The change feed. A node sends stored records, and the client gives their columns names.
 //!
-//! A reply is one encoded [`FeedBatch`] for each shard, in parts of `AdminReply::FeedPart`.
+//! A reply is one encoded [`FeedBatch`] for each shard, in parts of `AdminReply::FeedPart`. If a volume or a
+//! shard fails, a consumer's reply has the batches of the others before its error.
 
 use serde::{Deserialize, Serialize};
 
 use super::CommitInfo;
-use crate::{Lsn, TransactionId, VolumeId, script::Value};
+use crate::{Lsn, TransactionId, VolumeId, format::Optional, script::Value};
 
 /// A commit whose changed rows take more bytes than this, old and new together, is sent without rows.
 pub const MAX_FEED_COMMIT_BYTES: usize = 64 << 20;
@@ -28,6 +29,8 @@ pub enum FeedOperation {
         transaction_id: TransactionId,
         consumer: String,
         retention_ms: u64,
+        /// A longer retention also applies to the unread commits. Only a leader sets it.
+        extends_unread_commits: bool,
     },
     Delete {
         transaction_id: TransactionId,
@@ -54,6 +57,10 @@ pub struct FeedBatch {
     pub volumes: Vec<VolumeCommits>,
     /// Later commits exist.
     pub has_more: bool,
+    /// The index and the bytes of each definition that is not UTF-8. Its entry in `definitions` is empty,
+    /// so a client of release 0.4.0 marks the commit as malformed.
+    #[serde(with = "Optional::<3>")]
+    pub non_utf8_definitions: Vec<(usize, Vec<u8>)>,
 }
 
 /// Consecutive commits of one volume.
@@ -95,11 +102,13 @@ pub enum CommitKind {
 /// Why a commit lists no changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Omission {
-    /// They exceed [`MAX_FEED_COMMIT_BYTES`].
+    /// They exceed [`MAX_FEED_COMMIT_BYTES`]. In a consumer's batch, it only means that the commit
+    /// must be requested separately.
     TooLarge,
     /// The snapshot or the one before it is not a well-formed SQLite database.
     Malformed,
-    /// The snapshot before it is not in the volume: the commit is a fork or a purge.
+    /// The snapshot before it is not in the volume: the commit is a fork or a purge. With
+    /// [`CommitKind::Pages`], it is the head of a volume that a rebuild or a backup has recovered.
     NoBase,
 }
 

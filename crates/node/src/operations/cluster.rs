@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, stream};
 use lazypage_core::{
     Result, error,
-    wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
+    wire::{AdminReply, ClusterOperation, FeedOperation, Frame, FrameDecoder, VolumeInfo},
 };
 use lazypage_placement::{Change, ShardHost};
 use lazypage_shard::{Shard, Takeover};
@@ -16,6 +16,7 @@ use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
 mod backup;
+mod feed;
 mod location;
 mod ownership;
 mod revocations;
@@ -73,6 +74,12 @@ pub async fn run_cluster_operation(
         }
         ClusterOperation::Backup(operation) => {
             return Box::pin(backup::run_backup_operation(node, request, operation, sink)).await;
+        }
+        ClusterOperation::Feed(FeedOperation::Read { .. }) => {
+            return feed::relay_batches(node, request, sink).await;
+        }
+        ClusterOperation::Feed(FeedOperation::Acknowledge { positions, .. }) => {
+            return feed::collect_acknowledgements(node, request, positions.len()).await;
         }
         ClusterOperation::ListVolumes
         | ClusterOperation::ListDeletedVolumes
@@ -263,24 +270,36 @@ async fn send_shard_request(
     shard_id: u32,
     request: &AuthorizedRequest,
 ) -> Result<Vec<AdminReply>> {
+    let (replies, result) = collect_shard_replies(node, shard_id, request).await;
+    result.map(|()| replies)
+}
+
+/// Like [`send_shard_request`], and also returns the replies that precede an error.
+async fn collect_shard_replies(
+    node: &Node,
+    shard_id: u32,
+    request: &AuthorizedRequest,
+) -> (Vec<AdminReply>, Result<()>) {
+    let mut replies = Vec::new();
     let (sink, mut receiver) = FrameSink::create_channel();
     let serve = async move { route_request(node, shard_id, request.clone(), &sink).await };
     let collect = async {
-        let (mut decoder, mut replies) = (FrameDecoder::default(), Vec::new());
+        let mut decoder = FrameDecoder::default();
         while let Some(bytes) = receiver.recv().await {
             decoder.push_bytes(&bytes);
             while let Some(frame) = decoder.take_frame()? {
                 match frame {
                     Frame::Admin(reply) => replies.push(reply),
                     Frame::Error(error) => return Err(error),
-                    Frame::Done => return Ok(replies),
+                    Frame::Done => return Ok(()),
                     _ => {}
                 }
             }
         }
         Err(error!(Unavailable, "the reply of shard {shard_id} is incomplete"))
     };
-    Ok(tokio::try_join!(serve, collect)?.1)
+    let result = tokio::try_join!(serve, collect).map(drop);
+    (replies, result)
 }
 
 async fn send_json(sink: &FrameSink, value: Value) -> Result<()> {

@@ -1,25 +1,27 @@
 //! Serves the change feed. It compares the snapshots when they are read, so a commit does no work
 //! for it. A node keeps nothing for a reader.
 
+mod backlog;
 mod changes;
 
 use std::{collections::HashMap, time::Duration};
 
+use backlog::send_unread_commits;
 use bytes::Bytes;
 pub use changes::SchemaCache;
 use changes::compare_snapshots;
-use futures::{StreamExt, stream};
 use lazypage_core::{
-    ErrorKind, Lsn, Result, VolumeId, count_message_bytes, error,
+    Error, ErrorKind, Lsn, Result, VolumeId, count_message_bytes, error,
     format::encode_value,
+    script::Value,
     wire::{
         AdminReply, CommitInfo, CommitKind, FeedBatch, FeedOperation, Frame, MAX_FEED_COMMIT_BYTES,
         Omission, StoredCommit, VolumeCommits,
     },
 };
-use lazypage_shard::UnreadCommits;
+use lazypage_sqlite_format::snapshots::SchemaEntry;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Context;
 
@@ -27,27 +29,46 @@ use super::Context;
 /// larger commit is omitted, and the client asks for it separately.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_COMMIT_COUNT: u64 = 1024;
+/// A batch gets no further commit after this time.
+const BATCH_DURATION: Duration = Duration::from_millis(500);
+/// A value counts at least this much towards `BATCH_BYTES`. A NULL takes 1 byte, and 32 once decoded.
+const MIN_VALUE_BYTES: usize = 8;
 const PART_BYTES: usize = 1 << 20;
-const VOLUMES_IN_FLIGHT: usize = 8;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The batch of one request.
-#[derive(Default)]
 struct BatchBuilder {
     batch: FeedBatch,
-    definition_indexes: HashMap<String, usize>,
+    definition_indexes: HashMap<Vec<u8>, usize>,
     byte_count: usize,
+    deadline: Instant,
 }
 
 impl BatchBuilder {
-    fn add_definition(&mut self, sql: &str) -> usize {
+    fn new() -> Self {
+        Self {
+            batch: FeedBatch::default(),
+            definition_indexes: HashMap::new(),
+            byte_count: 0,
+            deadline: Instant::now() + BATCH_DURATION,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.byte_count >= BATCH_BYTES || Instant::now() >= self.deadline
+    }
+
+    fn add_definition(&mut self, table: &SchemaEntry) -> usize {
+        let sql = table.non_utf8_sql.as_deref().unwrap_or(table.object.sql.as_bytes());
         self.definition_indexes.get(sql).copied().unwrap_or_else(|| {
+            let index = self.batch.definitions.len();
             self.byte_count += sql.len();
-            self.batch.definitions.push(sql.to_owned());
-            *self
-                .definition_indexes
-                .entry(sql.to_owned())
-                .or_insert(self.batch.definitions.len() - 1)
+            self.batch.definitions.push(str::from_utf8(sql).unwrap_or_default().to_owned());
+            self.batch
+                .non_utf8_definitions
+                .extend(table.non_utf8_sql.clone().map(|it| (index, it)));
+            self.definition_indexes.insert(sql.to_owned(), index);
+            index
         })
     }
 }
@@ -63,17 +84,28 @@ fn create_event(info: CommitInfo, kind: CommitKind, omission: Option<Omission>) 
     }
 }
 
-/// Returns the first commits in (`since`, `until`], as many as the batch has room for.
-async fn read_commits(
+/// Returns the error that a reply reports. A persistent one has priority over a transient one.
+pub(super) fn select_error(first: Option<Error>, second: Option<Error>) -> Option<Error> {
+    first.into_iter().chain(second).min_by_key(|error| error.kind.is_transient())
+}
+
+fn count_values(commit: &StoredCommit) -> usize {
+    let parts = commit.tables.iter().flat_map(|table| [&table.old, &table.new]);
+    parts.flat_map(|part| &part.records).map(|record| record.values.len()).sum()
+}
+
+/// Appends the first commits in (`since`, `until`] to `commits`, until the batch is full. It appends
+/// at least one.
+async fn append_commits(
     context: &Context<'_>,
     builder: &Mutex<BatchBuilder>,
     volume_id: VolumeId,
     (since, until): (Lsn, Lsn),
     max_commit_bytes: usize,
-) -> Result<Vec<StoredCommit>> {
-    let mut commits = Vec::new();
-    if since >= until || builder.lock().byte_count >= BATCH_BYTES {
-        return Ok(commits);
+    commits: &mut Vec<StoredCommit>,
+) -> Result<()> {
+    if since >= until {
+        return Ok(());
     }
     let (mut previous, records) = context.shard.open_commits(volume_id, since, until).await?;
     for (record, view) in records {
@@ -85,16 +117,18 @@ async fn read_commits(
             Err(error) if error.kind == ErrorKind::SnapshotExpired && !commits.is_empty() => break,
             commit => commit?,
         };
-        let byte_count = count_message_bytes(&commit);
-        context.memory.add_bytes(byte_count)?;
+        let (byte_count, value_count) = (count_message_bytes(&commit), count_values(&commit));
+        context.memory.add_bytes(byte_count + value_count * size_of::<Value>())?;
+        // A consumer uses no later commit of the volume until it has requested this one.
+        let is_last = commit.omission == Some(Omission::TooLarge);
         commits.push(commit);
         let mut builder = builder.lock();
-        builder.byte_count += byte_count;
-        if builder.byte_count >= BATCH_BYTES {
+        builder.byte_count += byte_count.max(value_count * MIN_VALUE_BYTES);
+        if is_last || builder.is_full() {
             break;
         }
     }
-    Ok(commits)
+    Ok(())
 }
 
 async fn send_batch(context: &Context<'_>, batch: FeedBatch) -> Result<()> {
@@ -138,9 +172,9 @@ pub(super) async fn send_commits(
     since: Lsn,
     until: Lsn,
 ) -> Result<()> {
-    let (builder, lsns) =
-        (Mutex::default(), (since, until.min(since.saturating_add(BATCH_COMMIT_COUNT))));
-    let commits = read_commits(context, &builder, id, lsns, MAX_FEED_COMMIT_BYTES).await?;
+    let (builder, mut commits) = (Mutex::new(BatchBuilder::new()), Vec::new());
+    let lsns = (since, until.min(since.saturating_add(BATCH_COMMIT_COUNT)));
+    append_commits(context, &builder, id, lsns, MAX_FEED_COMMIT_BYTES, &mut commits).await?;
     let has_more = since + (commits.len() as u64) < until;
     let volumes = vec![VolumeCommits { name: name.to_owned(), id, commits }];
     send_batch(context, FeedBatch { volumes, has_more, ..builder.into_inner().batch }).await
@@ -157,66 +191,15 @@ pub(super) async fn run_feed_operation(
             let consumers = context.shard.list_consumers();
             context.sink.send_frame(&Frame::Admin(AdminReply::Consumers(consumers))).await
         }
-        _ => context.shard.apply_feed_operation(operation.clone()).await,
-    }
-}
-
-async fn send_unread_commits(context: &Context<'_>, consumer: &str) -> Result<()> {
-    let mut backlog = context.shard.get_feed_backlog(consumer)?;
-    let volume_count = backlog.volumes.len().max(1);
-    // Each volume gets an equal share, and a full batch does not always leave out the same ones.
-    backlog.volumes.rotate_left(rand::random_range(0..volume_count));
-    let share = BATCH_COMMIT_COUNT.div_ceil(volume_count as u64);
-    let builder = Mutex::<BatchBuilder>::default();
-    let read_volume = async |UnreadCommits { name, volume_id: id, lsns, fork }| {
-        let (since, head_lsn) = (*lsns.start() - u64::from(fork.is_none()), *lsns.end());
-        let mut commits = Vec::from_iter(
-            fork.map(|info| create_event(info, CommitKind::Fork, Some(Omission::NoBase))),
-        );
-        let mut has_more = true;
-        match read_commits(context, &builder, id, (since, head_lsn.min(since + share)), BATCH_BYTES)
-            .await
-        {
-            Ok(later_commits) => {
-                has_more = since + (later_commits.len() as u64) < head_lsn;
-                commits.extend(later_commits);
-            }
-            // The next request reports the purge.
-            Err(error) if error.kind == ErrorKind::VolumeNotFound => {}
-            Err(error) if error.kind == ErrorKind::SnapshotExpired => {
-                // Another request may have acknowledged these commits.
-                let volumes = context.shard.get_feed_backlog(consumer)?.volumes;
-                if volumes
-                    .iter()
-                    .any(|unread| unread.volume_id == id && unread.lsns.start() == lsns.start())
-                {
-                    return Err(error!(
-                        SnapshotExpired,
-                        "the commits after LSN {since} of volume {name:?} ({id}) have expired before consumer \
-                         {consumer:?} read them; copy the volume again, and acknowledge the LSN of that copy"
-                    ));
-                }
-            }
-            Err(error) => return Err(error),
+        FeedOperation::Acknowledge { consumer, positions } => {
+            let count = context.shard.acknowledge_commits(consumer, positions).await?;
+            context.sink.send_frame(&Frame::Admin(AdminReply::Json(count.to_string()))).await
         }
-        Ok((VolumeCommits { name, id, commits }, has_more))
-    };
-    let (mut volumes, mut has_more) =
-        (Vec::new(), backlog.purges.len() as u64 > BATCH_COMMIT_COUNT);
-    for (UnreadCommits { name, volume_id: id, lsns, .. }, time_ms) in
-        backlog.purges.into_iter().take(BATCH_COMMIT_COUNT as usize)
-    {
-        let info = CommitInfo { lsn: *lsns.end(), time_ms, ..CommitInfo::default() };
-        let commits = vec![create_event(info, CommitKind::Purge, Some(Omission::NoBase))];
-        volumes.push(VolumeCommits { name, id, commits });
+        FeedOperation::Create { transaction_id, consumer, retention_ms, .. } => {
+            context.shard.create_consumer(*transaction_id, consumer, *retention_ms).await
+        }
+        FeedOperation::Delete { transaction_id, consumer } => {
+            context.shard.delete_consumer(*transaction_id, consumer).await
+        }
     }
-    let reads = Vec::from_iter(backlog.volumes.into_iter().map(read_volume));
-    let mut results = stream::iter(reads).buffer_unordered(VOLUMES_IN_FLIGHT);
-    while let Some(result) = results.next().await {
-        let (volume, has_later_commits) = result?;
-        has_more |= has_later_commits;
-        volumes.extend(Some(volume).filter(|volume| !volume.commits.is_empty()));
-    }
-    let definitions = std::mem::take(&mut builder.lock().batch.definitions);
-    send_batch(context, FeedBatch { definitions, volumes, has_more }).await
 }

@@ -31,6 +31,8 @@ struct Position {
     next_lsn: Lsn,
     /// Rises once the commits have been unread for the consumer's retention.
     floor: Floor,
+    /// Present while `next_lsn` is the head with which a rebuild or a restore has adopted the volume.
+    adoption_time_ms: Option<u64>,
 }
 
 /// The positions of the consumers that have unread commits of one volume.
@@ -47,8 +49,11 @@ impl FeedPositions {
         now_ms: u64,
     ) {
         for (name, consumer) in consumers.iter() {
-            let create_position =
-                || Position { next_lsn: lsn, floor: Floor::starting_at(first_lsn) };
+            let create_position = || Position {
+                next_lsn: lsn,
+                floor: Floor::starting_at(first_lsn),
+                adoption_time_ms: None,
+            };
             let position = self.0.entry(name.clone()).or_insert_with(create_position);
             position.floor.schedule_step(lsn, now_ms, consumer.retention_ms);
         }
@@ -57,6 +62,11 @@ impl FeedPositions {
     /// Returns the first commit that `consumer` has not acknowledged, if there is one.
     pub fn get_next_lsn(&self, consumer: &str) -> Option<Lsn> {
         self.0.get(consumer).map(|position| position.next_lsn)
+    }
+
+    /// Returns the Unix time of the volume's adoption, if `consumer` has not acknowledged that.
+    pub fn get_adoption_time_ms(&self, consumer: &str) -> Option<u64> {
+        self.0.get(consumer)?.adoption_time_ms
     }
 
     /// Returns the LSN from which the consumers need every snapshot.
@@ -70,8 +80,8 @@ impl FeedPositions {
     pub fn acknowledge_commits(&mut self, consumer: &str, lsn: Lsn, head_lsn: Lsn) {
         if lsn == head_lsn {
             self.0.remove(consumer);
-        } else if let Some(position) = self.0.get_mut(consumer) {
-            position.next_lsn = position.next_lsn.max(lsn + 1);
+        } else if let Some(position) = self.0.get_mut(consumer).filter(|it| it.next_lsn <= lsn) {
+            (position.next_lsn, position.adoption_time_ms) = (lsn + 1, None);
         }
     }
 
@@ -96,8 +106,17 @@ impl ShardState {
 
     pub(super) fn apply_feed_operation(&mut self, operation: FeedOperation) -> Result<()> {
         match operation {
-            FeedOperation::Create { transaction_id, consumer, retention_ms } => self
-                .apply_once(transaction_id, |state| state.create_consumer(&consumer, retention_ms)),
+            FeedOperation::Create {
+                transaction_id,
+                consumer,
+                retention_ms,
+                extends_unread_commits,
+            } => self.apply_once(transaction_id, |state| {
+                if extends_unread_commits {
+                    state.extend_unread_commits(&consumer, retention_ms);
+                }
+                state.create_consumer(&consumer, retention_ms)
+            }),
             FeedOperation::Delete { transaction_id, consumer } => {
                 self.apply_once(transaction_id, |state| {
                     state.delete_consumer(&consumer);
@@ -119,6 +138,22 @@ impl ShardState {
         check_limit("the number of consumers", consumer_count, MAX_CONSUMER_COUNT)?;
         consumers.entry(name.into()).or_default().retention_ms = retention_ms;
         Ok(())
+    }
+
+    /// Keeps the unread commits of the consumer `name` for `new_ms`, if its retention is shorter.
+    fn extend_unread_commits(&mut self, name: &str, new_ms: u64) {
+        let old_ms = self.header.consumers.get(name).map(|consumer| consumer.retention_ms);
+        let Some(old_ms) = old_ms.filter(|&old_ms| old_ms < new_ms) else { return };
+        let now_ms = self.header.time.clock_ms;
+        let extend_position = |positions: &mut FeedPositions| {
+            if let Some(position) = positions.0.get_mut(name) {
+                position.floor.extend_retention(old_ms, new_ms, now_ms);
+            }
+        };
+        let unread = self.iter_volumes().filter(|volume| volume.get_unread_lsn(name).is_some());
+        for id in Vec::from_iter(unread.map(|volume| volume.head.snapshot.volume_id)) {
+            _ = self.update_volume(id, |it| it.retention.update_feed_positions(extend_position));
+        }
     }
 
     fn delete_consumer(&mut self, name: &str) {
@@ -147,6 +182,18 @@ impl ShardState {
                 positions.acknowledge_commits(consumer, lsn, head_lsn)
             });
         })
+    }
+
+    /// Makes the head of an adopted volume unread for the consumers, which have none of its rows.
+    pub(super) fn record_adoption(&self, volume: &mut Arc<Volume>) {
+        let (lsn, time) = (volume.head.snapshot.id.lsn, self.header.time);
+        if lsn == 0 || self.header.consumers.is_empty() {
+            return;
+        }
+        Arc::make_mut(volume).retention.update_feed_positions(|positions| {
+            positions.record_snapshot(&self.header.consumers, lsn, lsn, time.clock_ms);
+            positions.0.values_mut().for_each(|it| it.adoption_time_ms = Some(time.wall_ms));
+        });
     }
 
     /// Tells the consumers that will never read some commits of `volume`.

@@ -61,10 +61,55 @@ impl Floor {
         });
     }
 
+    /// Delays the steps that were scheduled for `old_ms`, or for more, so that they last for `new_ms`.
+    /// No step moves beyond one that is scheduled at `now_ms`. A shorter `new_ms` has no effect.
+    pub fn extend_retention(&mut self, old_ms: u64, new_ms: u64, now_ms: u64) {
+        let max_deadline_ms = round_deadline(now_ms, new_ms, STEP_COUNT);
+        self.translate_deadlines(|deadline_ms| {
+            let extended_ms = deadline_ms.saturating_add(new_ms.saturating_sub(old_ms));
+            extended_ms.min(max_deadline_ms).max(deadline_ms)
+        });
+    }
+
     /// Takes the steps that are due at `now_ms`.
     pub fn apply_expiry(&mut self, now_ms: u64) {
         while let Some((_, lsn)) = self.steps.pop_front_if(|step| step.0 <= now_ms) {
             self.lsn = lsn;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        /// Each event is a delay, and then a commit or a new retention.
+        #[test]
+        fn commit_is_kept_for_the_longest_retention_since_it_was_made(
+            events in vec((0..300_u64, proptest::option::weighted(0.3, 0..1000_u64)), 1..60),
+        ) {
+            let (mut floor, mut now_ms, mut retention_ms) = (Floor::default(), 0, 100);
+            // The time and the required deadline of the commit with the LSN `index + 1`.
+            let mut commits = Vec::<(u64, u64)>::new();
+            for (delay_ms, new_retention_ms) in events {
+                now_ms += delay_ms;
+                floor.apply_expiry(now_ms);
+                let (expired, retained) = commits.split_at_mut(floor.get_lsn() as usize);
+                prop_assert!(expired.iter().all(|&(_, deadline_ms)| deadline_ms <= now_ms));
+                if let Some(new_ms) = new_retention_ms {
+                    floor.extend_retention(retention_ms, new_ms, now_ms);
+                    retained.iter_mut().for_each(|it| it.1 = it.1.max(it.0 + new_ms));
+                    retention_ms = new_ms;
+                } else {
+                    commits.push((now_ms, now_ms + retention_ms));
+                    floor.schedule_step(commits.len() as Lsn, now_ms, retention_ms);
+                }
+            }
+            floor.apply_expiry(now_ms + 1000 + 1000 / STEP_COUNT);
+            prop_assert_eq!(floor.get_lsn(), commits.len() as Lsn);
         }
     }
 }

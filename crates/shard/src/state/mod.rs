@@ -356,7 +356,10 @@ impl ShardState {
             Operation::AdvanceWatermark(watermark) => {
                 self.header.watermark = self.header.watermark.max(Some(watermark));
             }
-            Operation::AdoptVolume { source_generation, volume } => {
+            Operation::AdoptVolume { source_generation, mut volume, notifies_consumers } => {
+                if notifies_consumers {
+                    self.record_adoption(&mut volume);
+                }
                 self.adopt_volume(source_generation, volume)?;
             }
             Operation::AdoptPurgeWatermark(watermark) => {

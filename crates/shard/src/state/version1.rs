@@ -132,9 +132,11 @@ impl From<Operation> for command::Operation {
             }
             RevokeDevice(id, device) => Self::RevokeDevice(id, device),
             AdvanceWatermark(watermark) => Self::AdvanceWatermark(watermark),
-            AdoptVolume { source_generation, volume } => {
-                Self::AdoptVolume { source_generation, volume: Arc::new((*volume).into()) }
-            }
+            AdoptVolume { source_generation, volume } => Self::AdoptVolume {
+                source_generation,
+                volume: Arc::new((*volume).into()),
+                notifies_consumers: false,
+            },
             AdoptGenerations { oldest_generation, report } => {
                 Self::AdoptGenerations { oldest_generation, report: Arc::new(report.into()) }
             }

@@ -19,7 +19,10 @@ const MAX_SCHEMA_BYTES: usize = 32 << 20;
 pub struct SchemaEntry {
     rowid: Option<i64>,
     object_type: String,
+    /// A byte that is not UTF-8 is replaced by U+FFFD.
     pub object: SchemaObject,
+    /// The stored CREATE statement, if it is not UTF-8. `object` must then not be listed.
+    pub non_utf8_sql: Option<Vec<u8>>,
     /// 0 unless it has a b-tree.
     pub root: PageNumber,
 }
@@ -32,6 +35,15 @@ impl SchemaEntry {
 
     pub fn is_virtual_table(&self) -> bool {
         self.object_type == "table" && self.root == 0
+    }
+}
+
+/// Returns a text with U+FFFD for the bytes that are not UTF-8, and its stored bytes if it has such.
+fn decode_text(value: Value) -> Result<(String, Option<Vec<u8>>), Failure> {
+    match value {
+        Value::Text(text) => Ok((text, None)),
+        Value::NonUtf8Text(bytes) => Ok((String::from_utf8_lossy(&bytes).into(), Some(bytes))),
+        _ => Err(Failure::Malformed),
     }
 }
 
@@ -85,23 +97,29 @@ impl<S: PageSource> Database<S> {
         }
         for cell in cells {
             let record = self.read_record(&cell, &mut overflow_pages).await?;
-            let Ok([Value::Text(object_type), Value::Text(name), _, root, sql]) =
+            let Ok([Value::Text(object_type), name, _, root, sql]) =
                 <[Value; 5]>::try_from(record.values)
             else {
                 return Err(Failure::Malformed);
             };
+            let (name, _) = decode_text(name)?;
             if name.get(..7).is_some_and(|prefix| prefix.eq_ignore_ascii_case("sqlite_")) {
                 continue;
             }
-            let (root, sql) = match (root, sql) {
-                (Value::Integer(root), Value::Text(sql)) => {
-                    (root.try_into().unwrap_or(u32::MAX), sql)
-                }
-                (Value::Null, Value::Text(sql)) => (0, sql),
+            let root = match root {
+                Value::Integer(root) => root.try_into().unwrap_or(u32::MAX),
+                Value::Null => 0,
                 _ => return Err(Failure::Malformed),
             };
+            let (sql, non_utf8_sql) = decode_text(sql)?;
             let object = SchemaObject { name, sql };
-            entries.push(SchemaEntry { rowid: record.rowid, object_type, object, root });
+            entries.push(SchemaEntry {
+                rowid: record.rowid,
+                object_type,
+                object,
+                non_utf8_sql,
+                root,
+            });
         }
         // Otherwise one large tree could be compared once for each of many tables.
         let mut roots = BTreeSet::new();
@@ -120,13 +138,16 @@ impl Schema {
     /// A table continues one with the same definition. Unless `is_replaced` holds for its name, it also
     /// continues one with its row of `sqlite_schema` and its root, if ALTER TABLE has only renamed or
     /// appended columns. Any other table counts as created, and one that is not continued as dropped.
+    ///
+    /// Fails with [`Failure::Malformed`] if the statement of a changed object is not UTF-8.
     pub fn compare_entries<'a>(
         &'a self,
         new: &'a Self,
         is_replaced: impl Fn(&str) -> bool,
-    ) -> (Vec<SchemaChange>, Vec<TablePair<'a>>) {
-        let get_key =
-            |entry: &'a SchemaEntry| (&entry.object_type, &entry.object.name, &entry.object.sql);
+    ) -> Result<(Vec<SchemaChange>, Vec<TablePair<'a>>), Failure> {
+        let get_key = |entry: &'a SchemaEntry| {
+            (&entry.object_type, &entry.object.name, &entry.object.sql, &entry.non_utf8_sql)
+        };
         let mut unmatched =
             BTreeMap::from_iter(self.entries.iter().map(|entry| (get_key(entry), entry)));
         let mut pairs = Vec::from_iter(
@@ -138,8 +159,11 @@ impl Schema {
         let mut changes = Vec::new();
         let describe_change =
             |entry: &SchemaEntry, old: Option<&SchemaEntry>, new: Option<&SchemaEntry>| {
+                if old.into_iter().chain(new).any(|entry| entry.non_utf8_sql.is_some()) {
+                    return Err(Failure::Malformed);
+                }
                 let [old, new] = [old, new].map(|entry| entry.map(|entry| entry.object.clone()));
-                SchemaChange { object_type: entry.object_type.clone(), old, new }
+                Ok(SchemaChange { object_type: entry.object_type.clone(), old, new })
             };
         for (old, entry) in pairs.iter_mut().filter(|(old, _)| old.is_none()) {
             let position = (entry.rowid, entry.root);
@@ -157,6 +181,6 @@ impl Schema {
         let dropped =
             by_position.into_values().rev().map(|entry| describe_change(entry, Some(entry), None));
         pairs.retain(|(_, entry)| entry.is_stored_table());
-        (dropped.chain(changes).collect(), pairs)
+        Ok((dropped.chain(changes).collect::<Result<_, _>>()?, pairs))
     }
 }

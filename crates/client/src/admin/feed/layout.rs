@@ -48,7 +48,7 @@ fn convert_value(value: ValueRef<'_>) -> Value {
 }
 
 /// Returns a database whose only table has the definition `sql`, and one record of one field.
-fn open_table(name: &str, sql: &str, has_rowids: bool) -> Result<Connection> {
+fn open_table(name: &str, sql: &[u8], has_rowids: bool) -> Result<Connection> {
     let connection = Connection::open_in_memory()?;
     // Opening a key needs its collations, although no statement here compares two values.
     connection.collation_needed(|connection, name| connection.create_collation(name, str::cmp))?;
@@ -57,15 +57,18 @@ fn open_table(name: &str, sql: &str, has_rowids: bool) -> Result<Connection> {
     connection.execute_batch(&format!(
         "CREATE TABLE t (c {constraint}) {options}; INSERT INTO t VALUES (0); PRAGMA writable_schema = ON"
     ))?;
-    connection
-        .execute("UPDATE sqlite_schema SET name = ?1, tbl_name = ?1, sql = ?2", [name, sql])?;
+    connection.execute(
+        "UPDATE sqlite_schema SET name = ?1, tbl_name = ?1, sql = CAST(?2 AS TEXT)",
+        (name, sql),
+    )?;
     // With `writable_schema`, SQLite does not compare `name` with the one in an older definition.
     connection.execute_batch("PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON")?;
     Ok(connection)
 }
 
 impl TableLayout {
-    pub fn parse(sql: &str, has_rowids: bool) -> Result<Self> {
+    /// Fails if `sql` is malformed, or has a name that is not UTF-8. A default may have any bytes.
+    pub fn parse(sql: &[u8], has_rowids: bool) -> Result<Self> {
         let connection = open_table("t", sql, has_rowids)?;
         let mut table = String::new();
         connection.pragma_query(Some("main"), "table_list", |row| {
@@ -165,7 +168,7 @@ mod tests {
             let sql = format!(
                 "CREATE TABLE part(code TEXT COLLATE custom PRIMARY KEY, note, site DEFAULT 7 UNIQUE) {options}"
             );
-            let layout = TableLayout::parse(&sql, options.is_empty()).unwrap();
+            let layout = TableLayout::parse(sql.as_bytes(), options.is_empty()).unwrap();
             assert_eq!(layout.columns[2].default, Value::Integer(7), "{sql}");
         }
     }

@@ -89,13 +89,19 @@ pub struct RowChange {
 /// Keeps the layout of each table definition that it has seen.
 #[derive(Default)]
 pub(super) struct CommitDecoder {
-    layouts: HashMap<String, Option<Arc<TableLayout>>>,
+    layouts: HashMap<Vec<u8>, Option<Arc<TableLayout>>>,
 }
 
 impl CommitDecoder {
     pub fn decode_commits(&mut self, batches: Vec<FeedBatch>) -> Result<Vec<FeedCommit>> {
         let mut commits = Vec::new();
-        for FeedBatch { definitions, volumes, .. } in batches {
+        for FeedBatch { definitions, non_utf8_definitions, volumes, .. } in batches {
+            let mut definitions = Vec::from_iter(definitions.into_iter().map(String::into_bytes));
+            for (index, sql) in non_utf8_definitions {
+                if let Some(definition) = definitions.get_mut(index) {
+                    *definition = sql;
+                }
+            }
             for volume in volumes {
                 for stored in volume.commits {
                     let StoredCommit { info, kind, omission, schema_changes, user_version, tables } =
@@ -135,7 +141,7 @@ impl CommitDecoder {
     fn decode_rows(
         &mut self,
         StoredRecords { definition_index, records }: StoredRecords,
-        definitions: &[String],
+        definitions: &[Vec<u8>],
     ) -> Result<Option<Vec<(Option<i64>, (Option<Row>, Row))>>> {
         let Some(first) = records.first() else { return Ok(Some(Vec::new())) };
         let sql = definitions.get(definition_index);
@@ -157,7 +163,7 @@ impl CommitDecoder {
     fn pair_records(
         &mut self,
         table: TableRecords,
-        definitions: &[String],
+        definitions: &[Vec<u8>],
     ) -> Result<Option<Vec<RowChange>>> {
         let (Some(old_rows), Some(new_rows)) =
             (self.decode_rows(table.old, definitions)?, self.decode_rows(table.new, definitions)?)
@@ -210,11 +216,12 @@ impl CommitDecoder {
 }
 
 impl FeedCommit {
-    /// Names what the commit did besides changing rows: `pages`, `restore`, `fork`, `purge`, `schema`,
-    /// and `too_large` or `malformed` if its changes are omitted for that reason.
+    /// Names what the commit did besides changing rows: `pages`, `restore`, `fork`, `recovery`, `purge`,
+    /// `schema`, and `too_large` or `malformed` if its changes are omitted for that reason.
     pub fn list_events(&self) -> Vec<&'static str> {
         let kind = match self.kind {
             CommitKind::Sql => None,
+            CommitKind::Pages if self.omission == Some(Omission::NoBase) => Some("recovery"),
             CommitKind::Pages => Some("pages"),
             CommitKind::Restore { .. } => Some("restore"),
             CommitKind::Fork => Some("fork"),

@@ -3,7 +3,10 @@
 //! The commit's key list names the rowids to compare. Without one, and after DDL, whole trees are
 //! compared. So are those of WITHOUT ROWID tables, and of shadow tables, which no list covers.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use lazypage_core::{
@@ -21,13 +24,17 @@ use quick_cache::{Weighter, sync::Cache};
 use super::{BATCH_BYTES, BatchBuilder, Context, create_event};
 
 const SCHEMA_CACHE_BYTES: u64 = 128 << 20;
+/// Cached pages would otherwise let a long comparison keep its thread.
+const PAGES_PER_YIELD: usize = 64;
 
 #[derive(Clone)]
 struct SchemaWeighter;
 
 impl Weighter<u128, Arc<Schema>> for SchemaWeighter {
     fn weight(&self, _: &u128, schema: &Arc<Schema>) -> u64 {
-        let sizes = schema.entries.iter().map(|entry| entry.object.sql.len() + 192);
+        let sizes = schema.entries.iter().map(|entry| {
+            entry.object.sql.len() + entry.non_utf8_sql.as_ref().map_or(0, Vec::len) + 192
+        });
         sizes.sum::<usize>() as u64 + 128
     }
 }
@@ -55,22 +62,27 @@ impl SchemaCache {
     }
 }
 
-struct Snapshot<'a>(&'a SnapshotView);
+struct Snapshot<'a> {
+    view: &'a SnapshotView,
+    pages_since_yield: AtomicUsize,
+}
 
 impl PageSource for Snapshot<'_> {
     fn get_page_count(&self) -> u32 {
-        self.0.get_info().page_count
+        self.view.get_info().page_count
     }
 
     async fn read_pages(&self, indexes: &[PageIndex]) -> Result<Vec<Bytes>> {
         if indexes.is_empty() {
             return Ok(Vec::new());
         }
-        // Cached pages would otherwise let a long comparison keep its thread.
-        for _ in indexes {
-            tokio::task::coop::consume_budget().await;
+        // `consume_budget` would leave no budget to the other futures of this task, which send the
+        // keep-alive frames, enforce timeouts and read other volumes.
+        if self.pages_since_yield.fetch_add(indexes.len(), Relaxed) >= PAGES_PER_YIELD {
+            self.pages_since_yield.store(0, Relaxed);
+            tokio::task::yield_now().await;
         }
-        Ok(self.0.read_raw_pages(indexes).await?.into_iter().map(|page| page.bytes).collect())
+        Ok(self.view.read_raw_pages(indexes).await?.into_iter().map(|page| page.bytes).collect())
     }
 }
 
@@ -125,8 +137,8 @@ async fn add_changes(
     max_bytes: usize,
     commit: &mut StoredCommit,
 ) -> Result<(), Failure> {
-    let databases =
-        [Database::open(Snapshot(&views[0])).await?, Database::open(Snapshot(&views[1])).await?];
+    let open_database = |view| Database::open(Snapshot { view, pages_since_yield: 0.into() });
+    let databases = [open_database(&views[0]).await?, open_database(&views[1]).await?];
     let ([old, new], cache) = (&databases, &context.node.feed_schemas);
     let (old_schema, new_schema) = (cache.load_schema(old).await?, cache.load_schema(new).await?);
     commit.user_version =
@@ -142,7 +154,9 @@ async fn add_changes(
         let virtual_names = Vec::from_iter(virtual_tables.map(|entry| &entry.object.name));
         for table in new_schema.entries.iter().filter(|entry| entry.is_stored_table()) {
             let name = &table.object.name;
-            if virtual_names.iter().any(|owner| is_shadow_name(name, owner)) {
+            // The key list cannot have a name that is not UTF-8.
+            let has_replaced_bytes = table.non_utf8_sql.is_some() && name.contains('\u{FFFD}');
+            if has_replaced_bytes || virtual_names.iter().any(|owner| is_shadow_name(name, owner)) {
                 whole_tables.push((Some(table), table));
                 continue;
             }
@@ -161,7 +175,7 @@ async fn add_changes(
                 || keys.find_table(name).is_some_and(|table| table.change == TableChange::Created)
         };
         (commit.schema_changes, whole_tables) =
-            old_schema.compare_entries(&new_schema, is_replaced);
+            old_schema.compare_entries(&new_schema, is_replaced)?;
     }
     if !whole_tables.is_empty() {
         let changed_pages = views[1].summarize_changes(views[0].get_info().id.lsn).await?;
@@ -177,10 +191,7 @@ async fn add_changes(
         if !old_records.is_empty() || !new_records.is_empty() {
             let [old_part, new_part] =
                 [(old.unwrap_or(new), old_records), (new, new_records)].map(|(table, records)| {
-                    StoredRecords {
-                        definition_index: builder.add_definition(&table.object.sql),
-                        records,
-                    }
+                    StoredRecords { definition_index: builder.add_definition(table), records }
                 });
             commit.tables.push(TableRecords {
                 name: new.object.name.clone(),
