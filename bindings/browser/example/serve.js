@@ -40,7 +40,7 @@ function findFile(pathname, packageDirectory) {
 /** Resolves to the listening server. `packageDirectory` holds `js` and `wasm`. */
 export async function startServer(port, packageDirectory = path.dirname(EXAMPLE_DIRECTORY), volume = "jobs") {
   const { endpoints, ca } = await readClusterConfig();
-  const { token } = runLazypage("token", "create", "--volume", volume, "--access", "submit");
+  const { token } = runLazypage("token", "create", "--volume", volume, "--access", "submit", "--device", "job-board");
   const server = http.createServer(async (request, response) => {
     const origin = `http://127.0.0.1:${server.address().port}`;
     if (`http://${request.headers.host}` !== origin) return response.writeHead(421).end(`Use ${origin}`);

@@ -4,8 +4,8 @@
 const CACHE_PREFIX = "job-board";
 const STALL_TIMEOUT_MS = 10_000;
 const LIBRARY_MODULES = [
-  "callers", "channel", "coroutines", "edit", "encoding", "engine", "followers", "following", "host", "index", "options",
-  "owner", "replica", "requests", "scheduler", "semaphore", "shared-state", "started-writes", "transaction", "worker", "write-log", "write-queue",
+  "callers", "channel", "coroutines", "drizzle-migrations", "edit", "encoding", "engine", "followers", "following", "host", "index", "internal", "options",
+  "outbox-principal", "owner", "replica", "requests", "scheduler", "semaphore", "shared-state", "started-writes", "transaction", "worker", "write-log", "write-queue",
 ];
 const FILES = [
   "example/", "example/board.js", "example/edits.js", "example/view.js", "wasm/lazypage.js",

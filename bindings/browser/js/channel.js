@@ -193,7 +193,7 @@ export class OwnerChannel {
     // The reply would find the channel closed.
     if (this.#closing && call.firstSentAtMs) return;
     call.epoch = this.#epoch;
-    this.#postMessage({ type: "call", epoch: call.epoch, tabId: this.#tabId, callId, firstSentAtMs: call.firstSentAtMs, ...call.message });
+    this.#postMessage({ type: "call", epoch: call.epoch, tabId: this.#tabId, principals: this.#state.principals, callId, firstSentAtMs: call.firstSentAtMs, ...call.message });
     call.firstSentAtMs ??= Date.now();
   }
 

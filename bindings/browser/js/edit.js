@@ -1,15 +1,20 @@
 // `replica.beginEdit`: a handle that bases each write on all of its earlier reads.
 
+import { ON_READ_TOKENS, REBASE_READ_TOKENS, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkString, listReadTokens } from "./options.js";
 
 export class Edit {
   #replica;
   #readTokens;
+  /** Whether its initial tokens may come from a replica with a newer snapshot. */
+  #mayBeBehind;
+  #startedWriteCount = 0;
 
   constructor(replica, readTokens) {
     for (const token of readTokens) checkString("basedOn", token);
     this.#replica = replica;
     this.#readTokens = [...readTokens];
+    this.#mayBeBehind = readTokens.length > 0;
   }
 
   get readTokens() {
@@ -20,16 +25,36 @@ export class Edit {
     return this.#recordRead(await this.#replica.query(sql, parameters, { ...options, readToken: true }));
   }
 
-  async execute(sql, parameters, options) {
-    return this.#recordRead(await this.#replica.execute(sql, parameters, this.#addReadTokens(options)));
+  async execute(sql, parameters, options = {}) {
+    const runWrite = async () => {
+      const write = this.#startWrite(options);
+      const result = await this.#replica.execute(sql, parameters, write.options);
+      await this.#finishWrite(write, result);
+      return this.#recordRead(result);
+    };
+    const mayRunAgain = this.#mayBeBehind && !options.retry && !options.transactionId;
+    try {
+      return await runWrite();
+    } catch (error) {
+      // Only a sync decides whether the tokens or the replica are out of date.
+      if (!mayRunAgain || error.conflict?.kind !== "ReadTokenChanged" || error.mayBeApplied) throw error;
+      await this.#replica[SYNC_WITHOUT_REPORT]().catch(() => Promise.reject(error));
+      this.#mayBeBehind = false;
+      return runWrite();
+    }
   }
 
-  async queue(sql, parameters, options) {
-    return this.#recordRead(await this.#replica.queue(sql, parameters, this.#addReadTokens(options)));
+  async queue(sql, parameters, options = {}) {
+    return this.#recordRead(await this.#replica.queue(sql, parameters, this.#startWrite(options).options));
   }
 
-  async transaction(callback, options) {
-    return this.#replica.transaction(callback, this.#addReadTokens(options));
+  async transaction(callback, options = {}) {
+    const write = this.#startWrite(options);
+    let lastAttempt = { result: undefined };
+    const onReadTokens = (tokens) => this.#readTokens.push(...tokens);
+    const value = await this.#replica.transaction((attempt) => callback((lastAttempt = attempt)), { ...write.options, [ON_READ_TOKENS]: onReadTokens });
+    await this.#finishWrite(write, lastAttempt.result);
+    return value;
   }
 
   /** A repeated query keeps its earlier token too, since the user may have seen only that result. */
@@ -38,7 +63,16 @@ export class Edit {
     return result;
   }
 
-  #addReadTokens(options = {}) {
-    return { ...options, basedOn: [...this.#readTokens, ...listReadTokens(options)] };
+  #startWrite(options) {
+    const readTokens = this.readTokens;
+    return { number: ++this.#startedWriteCount, readTokens, options: { ...options, basedOn: [...readTokens, ...listReadTokens(options)] } };
+  }
+
+  /** Replaces the tokens of a committed write by their successor, which the replica keeps only for its latest writes. */
+  async #finishWrite({ number, readTokens }, result) {
+    if (result?.status !== "committed" || readTokens.length === 0) return;
+    const successor = await this.#replica[REBASE_READ_TOKENS](readTokens).catch(() => undefined);
+    // The successor would include a later write, which may still be refused.
+    if (successor && number === this.#startedWriteCount) this.#readTokens.splice(0, readTokens.length, successor);
   }
 }

@@ -37,6 +37,12 @@ export function closeFiles() {
   files.clear();
 }
 
+/** Resolves to whether the browser has deleted the open files, as it does when site data is cleared. Their handles stay usable. */
+export function areFilesDeleted() {
+  const [name] = files.keys();
+  return directory.getFileHandle(name).then(() => false, () => true);
+}
+
 async function listEntryNames() {
   const names = [];
   for await (const name of directory.keys()) names.push(name);

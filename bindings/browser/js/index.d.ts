@@ -118,6 +118,11 @@ export interface Edit extends Pick<Replica, "query" | "execute" | "queue" | "tra
 export interface OrmOptions {
   /** The mode of writes. The default is `checked`. Use `strict` for migrations of large tables. */
   mode?: "strict" | "checked";
+  /**
+   * With `true`, a single write runs on the latest data, and so overwrites what other devices have written. With `false`, none runs
+   * again. By default, only a write that overwrites no value does, such as an insert or an increment.
+   */
+  retry?: boolean;
 }
 
 export interface Conflict {
@@ -133,7 +138,8 @@ export type ErrorKind =
   | "StaleSnapshot" | "SnapshotExpired" | "VolumeRecreated" | "Conflict" | "Unavailable" | "Overloaded"
   | "NotResident" | "PermissionDenied" | "TokenExpired" | "OutcomeUnknown" | "SqlError" | "VolumeNotFound"
   | "TransactionIdReused" | "Blocked" | "SchemaOutdated" | "LimitExceeded" | "InvalidArgument"
-  | "UnsupportedVersion" | "Corrupt" | "Io" | "Internal" | "StorageNotPersistent" | "ResultUnknown";
+  | "UnsupportedVersion" | "Corrupt" | "Io" | "Internal" | "StorageNotPersistent" | "ResultUnknown" | "ReplicaLocked"
+  | "Unsupported";
 
 export class LazypageError extends Error {
   kind: ErrorKind;
@@ -266,7 +272,7 @@ export interface OpenOptions extends CommonOpenOptions {
   /** `host:port` of nodes, or base URLs of proxies in front of them. */
   endpoints: readonly string[];
   token: string;
-  /** Tabs of one origin with the same `volume` and `name` share a replica. Use one name per user. */
+  /** Tabs of one origin with the same `volume` and `name` share a replica. Use one name per user, since a replica serves one device name with one set of rights at a time. */
   name?: string;
   /** Queues offline writes even if the browser has not granted persistent storage, and may delete them. */
   allowEvictableOutbox?: boolean;
@@ -328,6 +334,7 @@ export interface Replica extends EventTarget {
   getStatus(): Promise<Status>;
   /** Applies to all tabs. In a browser, the replica is also offline while `navigator.onLine` is false. */
   setOffline(isOffline: boolean): Promise<void>;
+  /** In a browser, it throws `InvalidArgument` if `token` names another device than the earlier tokens of this handle. */
   setToken(token: string): void;
   /** Closes this handle, and fails its unanswered calls with `Unavailable`. Another tab takes over if this one owned the replica. */
   close(): Promise<void>;

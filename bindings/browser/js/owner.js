@@ -5,8 +5,10 @@ import { Callers, waitForAbort } from "./callers.js";
 import { extendRequest, formatError } from "./encoding.js";
 import { startCall, waitForCalls } from "./engine.js";
 import { Followers } from "./followers.js";
-import { deleteFiles } from "./host.js";
+import { areFilesDeleted, deleteFiles, getFileLength } from "./host.js";
+import { claimOutbox, describeOtherUser } from "./outbox-principal.js";
 import { Scheduler } from "./scheduler.js";
+import { WRITE_LOG_NAME } from "./write-log.js";
 import { WriteQueue } from "./write-queue.js";
 
 /** How long a refused write is reserved for its tab, if that is running but does not respond. */
@@ -32,6 +34,8 @@ export class Owner {
   #runningCallCount = 0;
   #isOpen = false;
   #isEngineOffline = false;
+  /** The token with which it has last claimed the outbox. */
+  #claimedToken;
   /** Resolves once `#isEngineOffline` is in effect. */
   #offlineChange = Promise.resolve();
 
@@ -75,6 +79,11 @@ export class Owner {
   }
 
   #configureEngine(isOffline) {
+    if (this.state.values.token !== this.#claimedToken) {
+      const status = this.#getStatus();
+      claimOutbox(this.state, () => status.queued_write_count + status.refused_write_count + getFileLength(WRITE_LOG_NAME) > 0);
+      this.#claimedToken = this.state.values.token;
+    }
     setEngineToken(this.state.values.token);
     if (isOffline !== this.#isEngineOffline) {
       this.#isEngineOffline = isOffline;
@@ -92,6 +101,12 @@ export class Owner {
   async handleCall(message) {
     const { epoch, tabId, callId, kind } = message;
     if (epoch !== this.#epoch || !this.#isOpen) return;
+    if (this.state.isOtherUser(message.principals)) {
+      const error = describeOtherUser(message.principals.at(-1), `is open for ${this.state.principals.at(-1)}`);
+      // An earlier owner may have run the call.
+      const mayBeApplied = message.firstSentAtMs && (message.transactionId || kind === "edit");
+      return this.#callers.sendReply(tabId, { epoch, callId, error: mayBeApplied ? extendRequest(error, { may_be_applied: true }) : error });
+    }
     if (this.#runningCallCount++ === 0) {
       this.#heartbeatTimer = setInterval(() => this.channel.postMessage({ type: "heartbeat" }), HEARTBEAT_INTERVAL_MS);
     }
@@ -101,6 +116,7 @@ export class Owner {
       const reply = await this.#runCall(message);
       if (!this.#isOpen) return;
       this.#callers.sendReply(tabId, { epoch, callId, ...reply });
+      if (reply.areFilesLost) return this.channel.postMessage({ type: "deleted" });
       if (kind !== "follow") this.#reportStatus();
       if (kind === "write" || kind === "commit") this.#scheduler.finishWrites();
     } catch (error) {
@@ -184,7 +200,13 @@ export class Owner {
     });
     if (reply.isRefusalKept) this.#releaseRefusal(message, watch);
     else watch.abort();
-    if (mayQueue || !reply.result || JSON.parse(reply.result).status !== "queued") return reply;
+    const { status, is_queued: isQueued = status === "queued" } = JSON.parse(reply.result ?? reply.error);
+    if (isQueued && (await areFilesDeleted())) {
+      // The engine may have sent the write from its memory.
+      const error = formatError("Io", "the write is not stored, because the browser has deleted the replica's files");
+      return { error: extendRequest(error, { may_be_applied: true }), areFilesLost: true };
+    }
+    if (mayQueue || status !== "queued") return reply;
     return { error: extendRequest(formatError("Unavailable", `the write stays queued, but ${cause}`), { is_queued: true, may_be_applied: true }) };
   }
 

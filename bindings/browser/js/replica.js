@@ -3,6 +3,8 @@
 import { Edit } from "./edit.js";
 import { encodeJson } from "./encoding.js";
 import { startFollowing } from "./following.js";
+import { applyMigrations, parseMigrations } from "./drizzle-migrations.js";
+import { ON_READ_TOKENS, REBASE_READ_TOKENS, RESERVE, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkDefinedValues, checkFunction, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
 import { runTransaction } from "./transaction.js";
 
@@ -56,9 +58,11 @@ class Replica extends EventTarget {
     });
   }
 
-  /** `kind` tells the owner how to schedule the call. */
-  async #call(call, kind = "other") {
-    const request = encodeJson({ ...call, ...this.#settings });
+  /** `kind` tells the owner how to schedule the call. `encodedSource` is the JSON text of the call's `source`. */
+  async #call(fields, kind = "other") {
+    const { encodedSource, ...call } = fields;
+    let request = encodeJson({ ...call, ...this.#settings });
+    if (encodedSource) request = `${request.slice(0, -1)},"source":${encodedSource}}`;
     return this.#channel.sendCall({ request, kind, method: call.method, handle: call.handle, transactionId: WRITE_KINDS.includes(kind) ? call.transactionId : undefined });
   }
 
@@ -88,6 +92,14 @@ class Replica extends EventTarget {
     const report = await this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
     this.#markRefusalsReported(report.conflicts, report.wasReset);
     return report;
+  }
+
+  async [SYNC_WITHOUT_REPORT]() {
+    await this.#call({ method: "sync", prefetch: [] });
+  }
+
+  [REBASE_READ_TOKENS](readTokens) {
+    return this.#call({ method: "rebaseReadTokens", readTokens });
   }
 
   subscribe(options = {}) {
@@ -130,12 +142,16 @@ class Replica extends EventTarget {
 
   async execute(sql, parameters = [], options = {}) {
     checkOptions(options, [...WRITE_OPTIONS, "retry"]);
-    return this.#write("write", createSource(sql, parameters), options);
+    const runWrite = (script, writeOptions) => this.#write("write", createSource(script, parameters), writeOptions);
+    const migrations = parseMigrations(sql);
+    return migrations ? applyMigrations(this, migrations, { retry: true, ...options }, runWrite) : runWrite(sql, options);
   }
 
   async queue(sql, parameters = [], options = {}) {
     checkOptions(options, WRITE_OPTIONS);
-    return this.#write("queue", createSource(sql, parameters), options);
+    const runWrite = (script, writeOptions) => this.#write("queue", createSource(script, parameters), writeOptions);
+    const migrations = parseMigrations(sql);
+    return migrations ? applyMigrations(this, migrations, options, runWrite) : runWrite(sql, options);
   }
 
   async #write(kind, source, options) {
@@ -154,7 +170,8 @@ class Replica extends EventTarget {
   async transaction(callback, options = {}) {
     checkOptions(options, ["mode", "basedOn"]);
     const runCallback = (transaction) => this.#channel.runCallback?.(() => callback(transaction)) ?? callback(transaction);
-    return runTransaction(runCallback, { mode: options.mode, basedOn: listReadTokens(options) }, {
+    return runTransaction(runCallback, { mode: options.mode, basedOn: listReadTokens(options), reserve: options[RESERVE] }, {
+      onReadTokens: options[ON_READ_TOKENS],
       sendCall: (call, kind) => this.#call(call, kind),
       createSource: (sql, parameters) => {
         checkString("sql", sql);

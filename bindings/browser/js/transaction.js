@@ -1,17 +1,21 @@
 // `replica.transaction`, in the application. `crates/api/src/transaction.rs` is the other half, and decides about reruns.
 
-import { LazypageError } from "./encoding.js";
+import { LazypageError, encodeJson } from "./encoding.js";
 
 /** If the owner has changed, these errors of an attempt say that it has applied nothing. */
 const RERUN_ERROR_KINDS = ["StaleSnapshot", "Conflict"];
 
-/** `sendCall(call, kind)` resolves to the owner's result. `createSource` validates SQL and parameters. */
-export async function runTransaction(callback, options, { sendCall, createSource }) {
+/**
+ * `sendCall(call, kind)` resolves to the owner's result. `createSource` validates SQL and parameters.
+ * `onReadTokens`, if given, receives the tokens of the last attempt that has read, whether or not it has committed.
+ */
+export async function runTransaction(callback, options, { sendCall, createSource, onReadTokens }) {
   const handle = crypto.randomUUID();
+  let readTokens = [];
   try {
     for (;;) {
       const transactionId = await sendCall({ method: "beginAttempt", handle, ...options }, "begin");
-      const attempt = new Attempt(handle, transactionId, sendCall);
+      const attempt = new Attempt(handle, transactionId, sendCall, Boolean(onReadTokens));
       const execute = async (sql, parameters = []) => attempt.runStatements(createSource(sql, parameters));
       try {
         const transaction = { id: transactionId, query: execute, execute, result: undefined };
@@ -20,9 +24,12 @@ export async function runTransaction(callback, options, { sendCall, createSource
         return value;
       } catch (error) {
         if (!(await attempt.rollback())) throw error;
+      } finally {
+        if (attempt.readTokens.length > 0) readTokens = attempt.readTokens;
       }
     }
   } finally {
+    onReadTokens?.(readTokens);
     sendCall({ handle }, "close").catch(() => {});
   }
 }
@@ -34,8 +41,13 @@ class Attempt {
   #isReadOnly = true;
   /** The error of the latest call that has failed. */
   #error;
+  /** The error of the first statement that has failed after the callback had returned, and so could not handle it. */
+  #lateError;
+  /** The tokens of its queries. They state the results before its write, until the commit returns those after it. */
+  readTokens = [];
 
-  constructor(handle, transactionId, sendCall) {
+  constructor(handle, transactionId, sendCall, needsReadToken) {
+    this.needsReadToken = needsReadToken;
     this.handle = handle;
     this.transactionId = transactionId;
     this.sendCall = sendCall;
@@ -44,13 +56,20 @@ class Attempt {
   /** Statements run in the order of the calls, also if the callback does not await each. */
   runStatements(source) {
     if (!this.#isOpen) throw new LazypageError({ error: "InvalidArgument", message: "the transaction has ended" });
+    // The application may change its parameters while the statement waits.
+    const encodedSource = encodeJson(source);
     const reply = this.#lastCall.then(async () => {
       this.#checkOwnerIsIdle();
-      const { isReadOnly, ...result } = await this.sendCall({ method: "runStatements", handle: this.handle, source });
+      const call = { method: "runStatements", handle: this.handle, needsReadToken: this.needsReadToken, encodedSource };
+      const { isReadOnly, readToken, ...result } = await this.sendCall(call);
       this.#isReadOnly &&= isReadOnly;
+      if (readToken) this.readTokens.push(readToken);
       return result;
     });
-    this.#lastCall = reply.catch((error) => (this.#error = error));
+    this.#lastCall = reply.catch((error) => {
+      this.#error = error;
+      if (!this.#isOpen) this.#lateError ??= error;
+    });
     return reply;
   }
 
@@ -63,9 +82,13 @@ class Attempt {
     this.#isOpen = false;
     await this.#lastCall;
     this.#checkOwnerIsIdle();
+    if (this.#lateError) throw this.#lateError;
     if (this.#isReadOnly && !this.#error) return;
     try {
-      return await this.sendCall({ method: "commitAttempt", handle: this.handle, transactionId: this.transactionId }, "commit");
+      const { handle, transactionId, needsReadToken } = this;
+      const result = await this.sendCall({ method: "commitAttempt", handle, transactionId, needsReadToken }, "commit");
+      if (result.readToken && result.status !== "read") this.readTokens = [result.readToken];
+      return result;
     } catch (error) {
       error.transactionId ??= this.transactionId;
       throw (this.#error = error);

@@ -4,7 +4,7 @@
 // Messages on the replica's BroadcastChannel:
 //   hello       A tab asks for the owner.
 //   owner       The owner announces its random epoch. Tabs send their state and unanswered calls again.
-//   call        Runs only if it names the current epoch.
+//   call        Runs only if it names the current epoch, and comes from the owner's user.
 //   heartbeat   The owner is still running calls.
 //   state       The token and the offline switch. Every worker keeps them, in case it becomes the owner.
 //   change      The owner's status has changed.
@@ -18,6 +18,7 @@ import { getTabLockName } from "./callers.js";
 import { formatError } from "./encoding.js";
 import { loadEngine } from "./engine.js";
 import { closeFiles, openFiles } from "./host.js";
+import { OUTBOX_PRINCIPAL_NAME } from "./outbox-principal.js";
 import { Owner } from "./owner.js";
 import { SharedState } from "./shared-state.js";
 import { STARTED_WRITES_NAME } from "./started-writes.js";
@@ -56,7 +57,7 @@ function startWorker({ name, tabId, settings, stateMessage }) {
   const loading = loadEngine(() => owner?.scheduleStatusReport()).catch(fail);
   const holdLock = async () => {
     await loading;
-    await openFiles(name, [...listFileNames(), WRITE_LOG_NAME, STARTED_WRITES_NAME], settings.timeoutMs);
+    await openFiles(name, [...listFileNames(), WRITE_LOG_NAME, STARTED_WRITES_NAME, OUTBOX_PRINCIPAL_NAME], settings.timeoutMs);
     openEngine(JSON.stringify({ ...settings, token: state.values.token }));
     owner = new Owner(channel, state, settings.timeoutMs, handleTrap);
     await owner.open();

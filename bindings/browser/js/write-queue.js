@@ -6,6 +6,9 @@ import { startCall } from "./engine.js";
 import { StartedWrites } from "./started-writes.js";
 import { WriteLog } from "./write-log.js";
 
+/** `recover_script` stores a write with this message if the replica has no snapshot to check it against. */
+const INTERRUPTED_MESSAGE = "the write was interrupted before the first sync";
+
 export class WriteQueue {
   #writeLog = new WriteLog();
   #startedWrites = new StartedWrites();
@@ -98,7 +101,12 @@ export class WriteQueue {
     }
     if (this.#isStopped) return new Promise(() => {});
     if (this.#unrecoveredRequests.length > 0) return this.#describeFailure(message, "an earlier write waits for storage space");
-    if (this.#startedWrites.isStarted(message)) return startCall(extendRequest(message.request, { isResent: true }), caller).reply;
+    if (this.#startedWrites.isStarted(message)) {
+      const outcome = await startCall(extendRequest(message.request, { isResent: true }), caller).reply;
+      // That write has never run, and its caller is still waiting, as it would for a slow first sync.
+      const mayStart = message.kind === "write" && outcome.error && !outcome.isRefusalKept && JSON.parse(outcome.error).message === INTERRUPTED_MESSAGE;
+      return mayStart ? this.#startWrite(message.request, caller) : outcome;
+    }
     let reply;
     // The waiting writes wait for the transaction that this call commits.
     const startWrite = () => (message.kind === "commit" ? startCall(message.request, caller).reply : this.#startWrite(message.request, caller));

@@ -108,7 +108,11 @@ test("a write on a replica that has never synced survives a killed tab", OPTIONS
   await tab.startCall("execute", APPEND_DIGIT, [5, 1]);
   await tab.crashPage();
   browser.setNetwork("working");
-  assert.equal((await (await browser.openRelayedTab("unsynced")).call("sync")).committed.length, 1);
+  const nextTab = await browser.openRelayedTab("unsynced");
+  const { committed, conflicts } = await nextTab.call("sync");
+  assert.deepEqual([committed, conflicts.map(({ state, error }) => [state, error])], [[], [["refused", "NotResident"]]]);
+  await nextTab.call("retryWrite", conflicts[0].transactionId, { force: true });
+  assert.equal((await nextTab.call("sync")).committed.length, 1);
   assert.deepEqual(runSql("unsynced", "SELECT count FROM item WHERE id = 1"), [[5]]);
 });
 

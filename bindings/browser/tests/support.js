@@ -24,8 +24,9 @@ const CHROMIUM_ARGUMENTS = [
   "--ignore-certificate-errors",
 ];
 
+/** The tokens of one volume name one device, unless `flags` name another. */
 export const createToken = (volume, ...flags) =>
-  runLazypage("token", "create", "--volume", volume, "--access", "write", ...flags).token;
+  runLazypage("token", "create", "--volume", volume, "--access", "write", ...(flags.includes("--device") ? [] : ["--device", `tab-${volume}`]), ...flags).token;
 
 /** Runs `sql` from a device outside the browser, and returns the rows. */
 export function runSql(volume, sql) {

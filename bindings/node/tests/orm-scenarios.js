@@ -32,6 +32,7 @@ const ORMS = {
     runTransaction: (database, callback) => database.transaction(callback),
     readJob: (database, id) => database.select().from(job).where(eq(job.id, id)).get(),
     updateJob: async (database, id, values) => (await database.update(job).set(values).where(eq(job.id, id))).changedRowCount,
+    addHour: async (database, id) => database.update(job).set({ hours: sql`${job.hours} + 1` }).where(eq(job.id, id)),
     insertNote: async (database, body) => (await database.insert(note).values({ jobId: 1, body })).lastInsertRowid,
     listNotes: (database) => database.select({ id: note.id, body: note.body }).from(note).orderBy(note.body),
   },
@@ -40,6 +41,7 @@ const ORMS = {
     runTransaction: (database, callback) => database.transaction().execute(callback),
     readJob: (database, id) => database.selectFrom("job").selectAll().where("id", "=", id).executeTakeFirst(),
     updateJob: async (database, id, values) => Number((await database.updateTable("job").set(values).where("id", "=", id).executeTakeFirst()).numUpdatedRows),
+    addHour: (database, id) => database.updateTable("job").set((builder) => ({ hours: builder("hours", "+", 1) })).where("id", "=", id).execute(),
     insertNote: async (database, body) => Number((await database.insertInto("note").values({ job_id: 1, body }).executeTakeFirst()).insertId),
     listNotes: (database) => database.selectFrom("note").select(["id", "body"]).orderBy("body").execute(),
   },
@@ -56,6 +58,56 @@ const COMMON_SCENARIOS = {
     const outcomes = await Promise.all(["a", "b", "b", "c"].map((body) => getFailure(insertNote(database, body))));
     expect(outcomes, ["SqlError", "no error", "SqlError", "no error"]);
     expect((await listNotes(database))[0], { id, body: "a" });
+  },
+
+  async "stale-writes"({ open, readJob, updateJob, addHour, insertNote }, [replica, other], expect) {
+    const database = open(replica);
+    const commitUnseen = async (statement) => {
+      await replica.sync();
+      await readJob(database, 1);
+      await other.execute(statement, [], { mode: "script" });
+    };
+    await commitUnseen("UPDATE job SET status = 'cancelled' WHERE id = 1");
+    expect(await getFailure(updateJob(database, 1, { status: "done" })), "Conflict");
+    await commitUnseen("UPDATE job SET status = 'scheduled' WHERE id = 1");
+    expect(await updateJob(open(replica, { retry: true }), 1, { status: "done" }), 1);
+    for (const options of [{}, { mode: "strict" }]) {
+      await commitUnseen("UPDATE job SET hours = hours + 10 WHERE id = 1");
+      await Promise.all([1, 2, 3].map(() => addHour(open(replica, options), 1)));
+    }
+    expect(await readJob(database, 1), { id: 1, status: "done", hours: 26 });
+    await commitUnseen("UPDATE job SET hours = 0 WHERE id = 1");
+    expect(await getFailure(addHour(open(replica, { retry: false }), 1)), "Conflict");
+    await commitUnseen("INSERT INTO note (body) VALUES ('taken')");
+    expect(await getFailure(insertNote(database, "taken")), "SqlError");
+    await commitUnseen("DELETE FROM note");
+    expect(await getFailure(insertNote(database, "taken")), "no error");
+    // A trigger makes an insert overwrite a value.
+    await other.execute("CREATE TRIGGER finish AFTER INSERT ON note BEGIN UPDATE job SET status = 'noted' WHERE id = 1; END", [], { retry: true });
+    await commitUnseen("UPDATE job SET status = 'cancelled' WHERE id = 1");
+    expect(await getFailure(insertNote(database, "last")), "Conflict");
+  },
+
+  async "form-transactions"({ open, runTransaction, readJob, updateJob, insertNote, listNotes }, [replica, other], expect) {
+    const rollBack = () => Promise.reject(new Error("rolled back"));
+    const loaders = [
+      (transaction) => readJob(transaction, 1),
+      (transaction) => readJob(transaction, 1).then(rollBack),
+      (transaction) => readJob(transaction, 1).then(({ hours }) => updateJob(transaction, 1, { hours: hours + 1 })),
+      (transaction) => updateJob(transaction, 1, { status: crypto.randomUUID() }).then(() => readJob(transaction, 1)),
+      (transaction) => updateJob(transaction, 1, { status: crypto.randomUUID() }).then(() => readJob(transaction, 1)).then(rollBack),
+      (transaction) => insertNote(transaction, crypto.randomUUID()).then(() => listNotes(transaction)).then(() => readJob(transaction, 1)),
+    ];
+    for (const [index, loadForm] of loaders.entries()) {
+      for (const [mode, isChanged] of [["checked", false], ["checked", true], ["strict", false], ["strict", true]]) {
+        await replica.sync();
+        const edit = replica.beginEdit();
+        await getFailure(runTransaction(open(edit, { mode }), loadForm));
+        if (isChanged) await other.execute("UPDATE job SET status = ? WHERE id = 1", [crypto.randomUUID()], { mode: "script" });
+        // Only a read token connects this write with job 1.
+        expect([index, mode, await getFailure(updateJob(open(edit), 2, { status: "done" }))], [index, mode, isChanged ? "Conflict" : "no error"]);
+      }
+    }
   },
 
   async transactions({ open, runTransaction, readJob, updateJob, insertNote, listNotes }, replicas, expect) {
@@ -163,6 +215,18 @@ export const SCENARIOS = {
       await ORMS.kysely.updateJob(attempt, 1, { hours: hours + 1 });
     });
     expect([await getFailure(lostUpdate), (await ORMS.kysely.readJob(database, 1)).hours], ["Conflict", 7]);
+  },
+
+  async "kysely-concurrent-migrators"(replicas, expect) {
+    const migrations = {};
+    for (const [index, disableTransactions] of [false, true, false, true].entries()) {
+      migrations[index] = { up: (migration) => kyselySql`UPDATE job SET hours = hours + 1`.execute(migration) };
+      const runMigrator = (replica) => new Migrator({ db: kysely(replica), provider: { getMigrations: async () => migrations }, disableTransactions }).migrateToLatest();
+      const outcomes = await Promise.all(replicas.map(runMigrator));
+      expect([outcomes.map(({ error }) => error?.message), outcomes.flatMap(({ results }) => results).length], [[undefined, undefined], 1]);
+    }
+    await replicas[0].sync();
+    expect((await replicas[0].query("SELECT DISTINCT hours FROM job")).rows, [[4]]);
   },
 
   async "unknown-result"([replica], expect) {

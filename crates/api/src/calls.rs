@@ -1,6 +1,8 @@
 //! The methods of the JavaScript `Replica`, in terms of the Rust one.
 
-use lazypage_client::{ConnectionSettings, DeleteOptions, ReadOptions, Replica, json};
+use lazypage_client::{
+    ConnectionSettings, DeleteOptions, ReadOptions, Replica, WriteOptions, json,
+};
 use lazypage_core::{Result, error};
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -24,10 +26,16 @@ enum Call {
         handle: String,
         mode: Option<String>,
         based_on: Vec<String>,
+        /// Delays the volume's other writers, for a migration.
+        #[serde(default)]
+        reserve: bool,
     },
     RunStatements {
         handle: String,
         source: Source,
+        /// Returns the token of the queries on the transaction's initial view.
+        #[serde(default)]
+        needs_read_token: bool,
     },
     CommitAttempt {
         handle: String,
@@ -35,6 +43,13 @@ enum Call {
         /// As for [`Write`].
         #[serde(default)]
         is_resent: bool,
+        /// Returns the token of the transaction's queries on the view after its write.
+        #[serde(default)]
+        needs_read_token: bool,
+    },
+    /// Returns one token with the results that the writes on `read_tokens` have left.
+    RebaseReadTokens {
+        read_tokens: Vec<String>,
     },
     FinishAttempt {
         handle: String,
@@ -143,22 +158,30 @@ impl Dispatcher {
                 Ok(json::convert_sync_report(&report))
             }
             Call::Query { source, confirmed_only } => {
+                // Otherwise it would miss a commit that the preceding write has seen.
+                if request.settings.is_local_only && replica.is_read_delayed() {
+                    return Err(error!(NotResident, "a newer snapshot is arriving"));
+                }
                 let options = ReadOptions { confirmed_only };
                 Ok(json::convert_query_result(
-                    &replica.query_script(&source.into_script()?, options)?,
+                    &replica.query_script(&source.into_call_script()?, options)?,
                 ))
             }
             Call::Write(write) => self.run_write(replica, write, caller),
-            Call::BeginAttempt { handle, mode, based_on } => self.transactions.begin_attempt(
-                replica,
-                &handle,
-                &parse_write_options(mode, based_on)?,
-            ),
-            Call::RunStatements { handle, source } => {
-                self.transactions.run_statements(&handle, source)
+            Call::BeginAttempt { handle, mode, based_on, reserve } => {
+                let options = WriteOptions { reserve, ..parse_write_options(mode, based_on)? };
+                self.transactions.begin_attempt(replica, &handle, &options)
             }
-            Call::CommitAttempt { handle, transaction_id, is_resent } => {
-                self.commit_attempt(replica, &handle, transaction_id.parse()?, is_resent, caller)
+            Call::RunStatements { handle, source, needs_read_token } => {
+                self.transactions.run_statements(&handle, source, needs_read_token)
+            }
+            Call::CommitAttempt { handle, transaction_id, is_resent, needs_read_token } => {
+                let id = transaction_id.parse()?;
+                self.commit_attempt(replica, &handle, id, is_resent, needs_read_token, caller)
+            }
+            Call::RebaseReadTokens { read_tokens } => {
+                let token = parse_write_options(None, read_tokens)?.based_on.unwrap_or_default();
+                Ok(replica.rebase_read_token(token).to_string().into())
             }
             Call::FinishAttempt { handle } => Ok(self.transactions.finish_attempt(&handle).into()),
             Call::CloseTransaction { handle } => {

@@ -1,6 +1,6 @@
 //! The SQL and parameters of a call.
 
-use lazypage_client::{Script, json, parse_script};
+use lazypage_client::{Script, UnknownCounters, json, parse_script};
 use lazypage_core::{Result, error};
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -14,6 +14,18 @@ pub struct Source {
 }
 
 impl Source {
+    /// Like [`Self::into_script`], for a whole call. Concurrent calls share a handle, so
+    /// `last_insert_rowid()` and `changes()` have no value before the call's own first write.
+    pub fn into_call_script(self) -> Result<Script> {
+        let script = self.into_script()?;
+        let counters = UnknownCounters {
+            is_rowid_unknown: true,
+            is_change_count_unknown: true,
+            is_total_unknown: false,
+        };
+        counters.check_script(&script).map(|()| script)
+    }
+
     pub fn into_script(self) -> Result<Script> {
         let mut script = match &self.sql {
             Json::String(sql) => {

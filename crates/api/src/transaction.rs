@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lazypage_client::{
-    PendingWrite, Replica, Rows, Script, TransactionRunner, WriteOptions, WriteTransaction,
-    is_read_only_script, json,
+    PendingWrite, ReadToken, Replica, Rows, Script, TransactionRunner, UnknownCounters,
+    WriteOptions, WriteTransaction, is_read_only_script, json,
 };
 use lazypage_core::{Error, ErrorKind, Result, error};
 use parking_lot::Mutex;
@@ -28,8 +28,17 @@ fn create_lost_error() -> Error {
     error!(StaleSnapshot, "the transaction was rolled back, for example by a change of owner")
 }
 
-fn run_script(attempt: &mut WriteTransaction, script: &Script) -> Result<Json> {
+fn run_script(
+    attempt: &mut WriteTransaction,
+    script: &Script,
+    needs_read_token: bool,
+) -> Result<Json> {
     let (mut rows, is_read_only) = (Rows::default(), is_read_only_script(script));
+    let is_rowid_unknown = attempt.get_last_insert_rowid() == 0;
+    UnknownCounters { is_rowid_unknown, ..Default::default() }.check_script(script)?;
+    // After the statements, a failure here would hide that they have run.
+    let read_token =
+        needs_read_token.then(|| attempt.create_initial_read_token(script)).transpose()?;
     for statement in &script.statements {
         rows = attempt.run_statement(statement, &script.parameters)?;
     }
@@ -40,6 +49,9 @@ fn run_script(attempt: &mut WriteTransaction, script: &Script) -> Result<Json> {
     let mut result = json::convert_rows(&rows);
     result["changed_row_count"] = changed_row_count.into();
     result["is_read_only"] = is_read_only.into();
+    if let Some(token) = read_token.filter(|token| !token.queries.is_empty()) {
+        result["read_token"] = token.to_string().into();
+    }
     Ok(result)
 }
 
@@ -78,10 +90,18 @@ impl Transactions {
     }
 
     /// Runs the statements of `source`, and returns the result of the last.
-    pub fn run_statements(&self, handle: &str, source: Source) -> Result<Json> {
+    pub fn run_statements(
+        &self,
+        handle: &str,
+        source: Source,
+        needs_read_token: bool,
+    ) -> Result<Json> {
         let script = source.into_script()?;
         let result = self.access_transaction(handle, |transaction| {
-            let result = run_script(transaction.attempt.as_mut()?, &script);
+            let attempt = transaction.attempt.as_mut()?;
+            transaction.runner.set_idle(false);
+            let result = run_script(attempt, &script, needs_read_token);
+            transaction.runner.set_idle(true);
             // The tab repeats this call with a new token, and a part of it may have run.
             if result.as_ref().is_err_and(|error| error.kind == ErrorKind::TokenExpired) {
                 transaction.attempt = None;
@@ -92,10 +112,18 @@ impl Transactions {
         result.inspect_err(|error| self.record_failure(handle, error))
     }
 
-    /// Commits the current attempt on the device, and puts its write in the outbox.
-    pub fn submit_attempt(&self, handle: &str) -> Result<PendingWrite> {
-        let attempt = self.access_transaction(handle, |transaction| transaction.attempt.take());
-        attempt.flatten().ok_or_else(create_lost_error)?.submit_claimed()
+    /// Commits the current attempt on the device, and puts its write in the outbox. With
+    /// `needs_read_token`, it also returns the token of the attempt's queries after that write.
+    pub fn submit_attempt(
+        &self,
+        handle: &str,
+        needs_read_token: bool,
+    ) -> Result<(PendingWrite, Option<ReadToken>)> {
+        let attempt = self.access_transaction(handle, |transaction| {
+            transaction.runner.set_idle(false);
+            transaction.attempt.take()
+        });
+        attempt.flatten().ok_or_else(create_lost_error)?.submit_claimed_with_reads(needs_read_token)
     }
 
     pub fn record_failure(&self, handle: &str, error: &Error) {

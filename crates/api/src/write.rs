@@ -58,7 +58,7 @@ impl Dispatcher {
         write: Write,
         caller: &dyn Caller,
     ) -> Result<Json> {
-        let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
+        let (id, script) = (write.transaction_id.parse()?, write.source.into_call_script()?);
         let options = WriteOptions {
             transaction_id: Some(id),
             retry: write.retry,
@@ -82,21 +82,23 @@ impl Dispatcher {
         handle: &str,
         id: TransactionId,
         is_resent: bool,
+        needs_read_token: bool,
         caller: &dyn Caller,
     ) -> Result<Json> {
         let (kept_refusals, (script, options)) = (&self.kept_refusals, Default::default());
         let call =
             WriteCall { replica, kept_refusals, caller, id, script, options, is_queued: false };
-        let result = match is_resent {
-            true => call.resume_write(),
-            false => self.transactions.submit_attempt(handle).and_then(|pending| {
-                caller.report_stored();
-                match replica.get_status().is_offline {
-                    true => Ok(pending.get_local_result()),
-                    false => call.wait_for_outcome(pending),
-                }
-            }),
+        let submit_attempt = || {
+            let (pending, read_token) =
+                self.transactions.submit_attempt(handle, needs_read_token)?;
+            caller.report_stored();
+            let result = match replica.get_status().is_offline {
+                true => pending.get_local_result(),
+                false => call.wait_for_outcome(pending)?,
+            };
+            Ok(WriteResult { read_token: read_token.or(result.read_token), ..result })
         };
+        let result = if is_resent { call.resume_write() } else { submit_attempt() };
         let result = result.inspect_err(|error| self.transactions.record_failure(handle, error))?;
         Ok(json::convert_write_result(&result))
     }

@@ -3,9 +3,9 @@
 import { SQLiteProxyTransaction, SQLiteRemoteSession, drizzle as createRemoteDatabase } from "drizzle-orm/sqlite-proxy";
 import { DEFAULT_MODE, runStatement } from "./statements.js";
 
-export function drizzle(source, { mode = DEFAULT_MODE, ...config } = {}) {
+export function drizzle(source, { mode = DEFAULT_MODE, retry = undefined, ...config } = {}) {
   const createClient = (target) => async (sql, parameters, method) => {
-    const result = await runStatement(target, sql, parameters, mode);
+    const result = await runStatement(target, sql, parameters, { mode, retry });
     return method === "get" ? { rows: result.rows[0] } : result;
   };
   const runBatch = (statements) =>
@@ -22,5 +22,7 @@ export function drizzle(source, { mode = DEFAULT_MODE, ...config } = {}) {
       const attemptSession = new SQLiteRemoteSession(createClient(transaction), dialect, session.schema, undefined, session);
       return callback(new SQLiteProxyTransaction("async", dialect, attemptSession, session.schema));
     }, { mode });
+  // The client has selected the row already.
+  session.extractRawGetValueFromBatchResult = ({ rows }) => rows;
   return database;
 }

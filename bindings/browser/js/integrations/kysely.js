@@ -2,23 +2,41 @@
 
 import { CompiledQuery, Kysely, SqliteAdapter, SqliteIntrospector, SqliteQueryCompiler } from "kysely";
 import { LazypageError } from "../encoding.js";
+import { RESERVE } from "../internal.js";
 import { DEFAULT_MODE, runStatement } from "./statements.js";
 
 const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
+/** The adapter sends these through the `Migrator`'s connection, to which it has no other access. */
+const [LOCK_SQL, UNLOCK_SQL] = ["-- lazypage: acquire the migration lock", "-- lazypage: release the migration lock"];
 
 /** Any number of connections run at once. A transaction changes only the `target` of its own. */
 class Connection {
   /** While a transaction is open: resolves when it has committed, and ends its callback. */
   #outcome;
   #callbackEnd;
+  /** Whether it holds the migration lock, which is a transaction under a reservation. */
+  #isMigrating = false;
+  /** Whether that transaction is open although Kysely has begun none, as with `disableTransactions`. */
+  #hasImplicitTransaction = false;
 
-  constructor(source, mode) {
+  constructor(source, options) {
     this.source = this.target = source;
-    this.mode = mode;
+    this.options = options;
   }
 
   async executeQuery({ sql, parameters }) {
-    const { columns, rows, changedRowCount, lastInsertRowid } = await runStatement(this.target, sql, parameters, this.mode);
+    if (sql === LOCK_SQL || sql === UNLOCK_SQL) {
+      this.#isMigrating = sql === LOCK_SQL;
+      await this.#commitImplicitTransaction();
+      return { rows: [] };
+    }
+    if (this.#isMigrating && /^\s*vacuum\b/i.test(sql)) {
+      await this.#commitImplicitTransaction();
+    } else if (this.#isMigrating && this.target === this.source) {
+      await this.beginTransaction();
+      this.#hasImplicitTransaction = true;
+    }
+    const { columns, rows, changedRowCount, lastInsertRowid } = await runStatement(this.target, sql, parameters, this.options);
     return {
       rows: rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]]))),
       numAffectedRows: changedRowCount === undefined ? undefined : BigInt(changedRowCount),
@@ -30,8 +48,15 @@ class Connection {
     yield await this.executeQuery(query);
   }
 
+  async #commitImplicitTransaction() {
+    if (!this.#hasImplicitTransaction) return;
+    this.#hasImplicitTransaction = false;
+    await this.commitTransaction();
+  }
+
   /** Kysely keeps the callback to itself, so this transaction has one attempt. */
   beginTransaction() {
+    if (this.#hasImplicitTransaction) return this.target.execute("BEGIN");
     return new Promise((resolveBegin, rejectBegin) => {
       let hasRun = false;
       const runAttempt = (transaction) => {
@@ -40,26 +65,28 @@ class Connection {
         resolveBegin(undefined);
         return new Promise((resolve, reject) => (this.#callbackEnd = { resolve, reject }));
       };
-      this.#outcome = this.source.transaction(runAttempt, { mode: this.mode }).finally(() => (this.target = this.source));
+      this.#outcome = this.source.transaction(runAttempt, { mode: this.options.mode, [RESERVE]: this.#isMigrating }).finally(() => (this.target = this.source));
       this.#outcome.catch(rejectBegin);
     });
   }
 
   async commitTransaction() {
+    if (this.#hasImplicitTransaction) return this.target.execute("COMMIT");
     this.#callbackEnd.resolve();
     await this.#outcome;
   }
 
   async rollbackTransaction() {
+    if (this.#hasImplicitTransaction) return this.target.execute("ROLLBACK");
     this.#callbackEnd.reject(new Error("the transaction was rolled back"));
     await this.#outcome.catch(() => {});
   }
 }
 
-const createDriver = (source, mode) => ({
+const createDriver = (source, options) => ({
   async init() {},
   async destroy() {},
-  acquireConnection: async () => new Connection(source, mode),
+  acquireConnection: async () => new Connection(source, options),
   async releaseConnection() {},
   beginTransaction: (connection) => connection.beginTransaction(),
   commitTransaction: (connection) => connection.commitTransaction(),
@@ -69,20 +96,26 @@ const createDriver = (source, mode) => ({
   releaseSavepoint: (connection, name) => connection.executeQuery(CompiledQuery.raw(`RELEASE ${quoteName(name)}`)),
 });
 
-/** With transactional DDL, the migrations of two devices cannot both commit, so they need no lock. */
-const createAdapter = () => Object.create(new SqliteAdapter(), { supportsTransactionalDdl: { value: true }, supportsMultipleConnections: { value: true } });
+/** The migrations of two devices cannot both commit, because each is one transaction. The lock makes them take turns. */
+const createAdapter = () =>
+  Object.create(new SqliteAdapter(), {
+    supportsTransactionalDdl: { value: true },
+    supportsMultipleConnections: { value: true },
+    acquireMigrationLock: { value: (database) => database.executeQuery(CompiledQuery.raw(LOCK_SQL)) },
+    releaseMigrationLock: { value: (database) => database.executeQuery(CompiledQuery.raw(UNLOCK_SQL)) },
+  });
 
 export class LazypageDialect {
-  constructor(source, { mode = DEFAULT_MODE } = {}) {
-    this.createDriver = () => createDriver(source, mode);
+  constructor(source, { mode = DEFAULT_MODE, retry = undefined } = {}) {
+    this.createDriver = () => createDriver(source, { mode, retry });
     this.createQueryCompiler = () => new SqliteQueryCompiler();
     this.createAdapter = createAdapter;
     this.createIntrospector = (database) => new SqliteIntrospector(database);
   }
 }
 
-export function kysely(source, { mode = DEFAULT_MODE, ...config } = {}) {
-  const createDatabase = (target) => new Kysely({ ...config, dialect: new LazypageDialect(target, { mode }) });
+export function kysely(source, { mode = DEFAULT_MODE, retry = undefined, ...config } = {}) {
+  const createDatabase = (target) => new Kysely({ ...config, dialect: new LazypageDialect(target, { mode, retry }) });
   const runAttempt = (transaction, callback) => {
     // Kysely's BEGIN and COMMIT only delimit the callback within the attempt.
     const attemptSource = { transaction: async (runCallback) => runCallback(transaction) };

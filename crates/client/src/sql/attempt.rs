@@ -5,7 +5,8 @@ use std::{cell::Cell, sync::Arc};
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
     script::{
-        ConflictKind, RowBasis, RowidSource, Rows, Script, ScriptAccesses, Statement, ViewLsn,
+        ConflictKind, ReadToken, RowBasis, RowidSource, Rows, Script, ScriptAccesses, Statement,
+        ViewLsn,
     },
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
@@ -46,6 +47,8 @@ pub(super) struct Attempt<'a> {
     pub start_statistics: Statistics,
     /// What the application had seen before its call. `None` if it has asked for a sync or a rerun.
     pub seen_move_count: SeenMoveCount,
+    /// If present, it receives the token of the script's queries on the view after the write.
+    pub final_read_token: Option<&'a Cell<Option<ReadToken>>>,
     /// The view and script of a local run that assumed a constraint to hold.
     pub unchecked_run: Cell<Option<(View, Arc<Script>)>>,
 }
@@ -69,6 +72,7 @@ impl<'a> Attempt<'a> {
             may_overtake: false,
             start_statistics: replica.engine.get_statistics(),
             seen_move_count,
+            final_read_token: None,
             unchecked_run: Cell::default(),
         }
     }
@@ -427,7 +431,7 @@ impl Replica {
         &self,
         lsn: lazypage_core::Lsn,
         rows: Rows,
-        read_token: Option<crate::ReadToken>,
+        read_token: Option<ReadToken>,
         attempt: &Attempt,
     ) -> PendingWrite {
         let result = WriteResult::create_read(lsn, rows, read_token, attempt.start_statistics);
@@ -492,12 +496,15 @@ impl Replica {
         let script = recorded.map_or(script, Arc::new);
         let shown_rows = session.take_shown_rows(&script, &mut execution);
         // A failure to extend the view must not fail the write. The next read replays it.
-        let is_applied = (!is_strict || script.based_on.is_some())
-            && session.apply_changes(execution.changes.as_ref()).is_ok();
+        let is_applied =
+            (!is_strict || script.based_on.is_some() || attempt.final_read_token.is_some())
+                && session.apply_changes(execution.changes.as_ref()).is_ok();
         let has_read_token = script.based_on.is_some();
         let token = script.based_on.as_ref().filter(|_| is_applied);
         session.get_reader().may_fetch = false;
         let successor_token = token.and_then(|token| session.repeat_queries(token).ok());
+        let final_read_token = (attempt.final_read_token.filter(|_| is_applied && keeps_script))
+            .and_then(|output| Some((output, session.create_query_token(&script).ok()?)));
         if keeps_script {
             entry.add_shown_rows(&script, shown_rows);
             entry.accesses = session.list_accesses(&script);
@@ -512,13 +519,19 @@ impl Replica {
             ..attempt.create_submission()
         };
         let pending = self.engine.submit_entry(entry, submission)?;
-        if is_applied && !is_strict {
+        if is_applied && (!is_strict || final_read_token.is_some()) {
             let (shared, view) = (self.engine.lock(), &mut session.get_reader().view);
             let next = shared.state.iterate_live_entries_after(view.progress.last_sequence).next();
             if let Some(entry) = next.filter(|entry| entry.get_id() == attempt.reference.id) {
                 view.progress.add_entry(entry, true);
                 drop(shared);
-                session.cache_view();
+                if let Some((output, mut token)) = final_read_token {
+                    session.complete_token(&mut token);
+                    output.set(Some(token));
+                }
+                if !is_strict {
+                    session.cache_view();
+                }
             }
         }
         Ok(pending)

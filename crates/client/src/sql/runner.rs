@@ -11,14 +11,17 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{
-    Error, ErrorKind, Result, TransactionId, bail,
+    Access, Error, ErrorKind, Result, TransactionId, bail,
     script::{ConflictKind, Script},
 };
 use lazypage_replica::{WriteMode, derive_retry_id};
 use parking_lot::Mutex;
 
 use super::transaction::check_interactive_options;
-use crate::{Replica, WriteOptions, WriteResult, WriteTransaction, engine::Ticket};
+use crate::{
+    Replica, WriteOptions, WriteResult, WriteTransaction,
+    engine::{RenewedReservation, Ticket},
+};
 
 /// A transaction that fails this often is slower than its reservation, or can never commit.
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -58,6 +61,10 @@ pub struct TransactionRunner {
     replica: Replica,
     options: WriteOptions,
     is_remote: bool,
+    /// Whether each attempt runs under a reservation.
+    is_reserving: bool,
+    /// The reservation of the current attempt, if it is renewed.
+    reservation: Option<RenewedReservation>,
     /// Whether the replica was offline when the transaction began.
     is_queuing: bool,
     attempt_count: u32,
@@ -141,6 +148,8 @@ impl TransactionRunner {
             replica: replica.clone(),
             options: WriteOptions { retry: false, ..options.clone() },
             is_remote: false,
+            is_reserving: false,
+            reservation: None,
             is_queuing: replica.engine.lock().is_offline,
             attempt_count: 0,
             start_time: Duration::ZERO,
@@ -150,8 +159,17 @@ impl TransactionRunner {
 
     /// Like [`Self::new`], for an application that may stop while the replica keeps running, such as a
     /// browser tab. Another write of the replica preempts a slow attempt, and the ids count as supplied.
+    ///
+    /// With `options.reserve`, each online attempt syncs under a reservation, as a migration needs. That
+    /// is renewed if the token has `admin` access.
     pub fn new_remote(replica: &Replica, options: &WriteOptions) -> Result<Self> {
-        Self::new(replica, options).map(|runner| Self { is_remote: true, ..runner })
+        let runner = Self::new(replica, &WriteOptions { reserve: false, ..options.clone() })?;
+        Ok(Self { is_remote: true, is_reserving: options.reserve && !runner.is_queuing, ..runner })
+    }
+
+    /// States whether the attempt waits for the application. After 3 s of that, a renewed reservation ends.
+    pub fn set_idle(&self, is_idle: bool) {
+        self.reservation.iter().for_each(|reservation| reservation.set_idle(is_idle));
     }
 
     /// Returns the id of the write of the current attempt.
@@ -189,6 +207,7 @@ impl TransactionRunner {
         let needs_sync = earlier_count > 0 && !(self.is_queuing && engine.lock().is_offline);
         let needs_reservation = match options.mode.unwrap_or(self.replica.get_default_write_mode())
         {
+            _ if self.is_reserving => true,
             WriteMode::Strict => needs_sync || engine.is_contended(),
             _ => needs_sync && earlier_count >= MAX_UNRESERVED_ATTEMPT_COUNT,
         };
@@ -199,16 +218,27 @@ impl TransactionRunner {
         // Under the reservation, an earlier write of another thread would wait, and delay this one.
         let writer = engine.acquire_writer_for_attempt()?;
         if needs_reservation {
-            let number = engine.acquire_reservation(&scripts)?;
+            let is_renewed = self.is_reserving && engine.client.get_access() == Some(Access::Admin);
+            let number = match is_renewed {
+                true => {
+                    self.reservation.insert(engine.start_renewed_reservation()?).get_ticket().number
+                }
+                false => engine.acquire_reservation(&scripts)?,
+            };
             self.record.lock().ticket_number = Some(number);
         }
         self.start_time = engine.get_time();
         let mut transaction = self.replica.begin_write_with_guard(writer, &options, None)?;
         transaction.record = Some(self.record.clone());
         if self.is_remote {
-            let delay = MIN_PREEMPTION_DELAY * (1 << earlier_count);
+            let delay = if self.is_reserving {
+                Duration::MAX
+            } else {
+                MIN_PREEMPTION_DELAY * (1 << earlier_count)
+            };
             transaction.writer.allow_preemption(delay.min(engine.client.timeout / 2));
         }
+        self.set_idle(true);
         Ok(transaction)
     }
 
@@ -240,7 +270,8 @@ impl TransactionRunner {
             record.transaction_id = if is_recorded { derive_retry_id(id) } else { id };
         }
         drop(record);
-        if let Some(number) = unused_ticket_number {
+        // Dropping a renewed reservation releases it.
+        if let (None, Some(number)) = (self.reservation.take(), unused_ticket_number) {
             self.replica.engine.release_reservation(number);
         }
         error.is_some() && self.attempt_count < MAX_ATTEMPT_COUNT

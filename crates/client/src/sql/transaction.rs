@@ -1,6 +1,6 @@
 //! Interactive transactions, which run one statement at a time on one view.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, Result, bail, count_message_bytes,
@@ -391,7 +391,7 @@ impl WriteTransaction {
         let reservation =
             self.reservation.take().inspect(|reservation| reservation.set_idle(false));
         let ticket = reservation.as_ref().map(RenewedReservation::get_ticket);
-        let pending = self.submit_with_ticket(ticket).inspect_err(add_error)?;
+        let pending = self.submit_with_ticket(ticket, None).inspect_err(add_error)?;
         let local_rows = pending.get_local_result().rows;
         let result = pending.wait_if_online(is_online).inspect_err(add_error)?;
         let numbers = match_numbers(&local_rows, &result.rows);
@@ -407,19 +407,35 @@ impl WriteTransaction {
 
     /// Commits as [`Replica::submit_claimed_script`] does.
     pub fn submit_claimed(self) -> Result<PendingWrite> {
+        Ok(self.submit_claimed_with_reads(false)?.0)
+    }
+
+    /// Like [`Self::submit_claimed`]. With `needs_read_token`, it also returns the token of the
+    /// transaction's queries on the view after its write, if their pages are on the device.
+    pub fn submit_claimed_with_reads(
+        self,
+        needs_read_token: bool,
+    ) -> Result<(PendingWrite, Option<ReadToken>)> {
         if self.reservation.is_some() {
             bail!(InvalidArgument, "a transaction with `reserve` must wait for its `commit`");
         }
-        self.submit_with_ticket(None)
+        let read_token = Cell::default();
+        let pending = self.submit_with_ticket(None, needs_read_token.then_some(&read_token))?;
+        Ok((pending, read_token.take()))
     }
 
-    fn submit_with_ticket(self, ticket: Option<Ticket>) -> Result<PendingWrite> {
+    fn submit_with_ticket(
+        self,
+        ticket: Option<Ticket>,
+        final_read_token: Option<&Cell<Option<ReadToken>>>,
+    ) -> Result<PendingWrite> {
         self.writer.forbid_preemption()?;
         let OpenTransaction { mut session, script, .. } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let mut attempt = Attempt::new(&self.replica, &self.options, self.is_online);
         attempt.is_default_mode = self.is_default_mode;
         attempt.ticket = ticket.filter(|_| execution.is_write);
+        attempt.final_read_token = final_read_token;
         if let Some(record) = &self.record {
             let mut record = record.lock();
             (attempt.reference.id, attempt.seen_move_count) = (record.transaction_id, None);

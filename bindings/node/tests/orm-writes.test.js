@@ -1,0 +1,58 @@
+// Which single writes of an ORM may run again, and Drizzle's migrator on several instances.
+
+import assert from "node:assert/strict";
+import { mkdirSync, writeFileSync } from "node:fs";
+import test from "node:test";
+import { migrate } from "drizzle-orm/sqlite-proxy/migrator";
+import { drizzle } from "lazypage/drizzle";
+import { analyzeRepeatableWrite } from "../../browser/js/integrations/repeatable-writes.js";
+import { createVolume, openTestReplica, runSql } from "./support.js";
+
+const RELATIVE_ASSIGNMENTS = ['"a" = "t"."a" + ?', "a = a - 1", "[a] = (a + :step)", "`a` = a || 'x, b = 1'", "a = a + (1 + 2)", "a = a + -1", 'a = a + excluded."a"', "a = a + 1.5"];
+const ABSOLUTE_ASSIGNMENTS = [
+  "a = ?", "a = b + 1", "a = other.a + 1", "a = a + 1 AND 0", "a = 'a' || 'x'", "a = coalesce(a, 1)", "(a, b) = (a + 1, 2)", "a = (a + 1) * (0)", "a = a * 0",
+  "a = 1 /* a = a + 1 */", "a = a + 1 IS NOT DISTINCT FROM b", "a = excluded.a",
+];
+
+test("a write may run again only if each assignment is relative to its own column", () => {
+  const assignments = [...RELATIVE_ASSIGNMENTS, ...ABSOLUTE_ASSIGNMENTS];
+  for (const prefix of ['update "t" set', "UPDATE OR IGNORE main.t SET", "insert into t (a) values (?) on conflict (id) do update set"]) {
+    for (const pair of assignments.flatMap((first) => assignments.map((second) => [first, second]))) {
+      const sql = `${prefix} ${pair.join(", ")} where id = ? returning a, b`;
+      assert.deepEqual(analyzeRepeatableWrite(sql), pair.every((each) => RELATIVE_ASSIGNMENTS.includes(each)) ? { table: "t" } : undefined, sql);
+    }
+  }
+  const overwritingWrites = [
+    "DELETE FROM t", "REPLACE INTO t VALUES (1)", "INSERT OR REPLACE INTO t VALUES (1)", "UPDATE OR REPLACE t SET a = a + 1", "DROP TABLE t",
+    "INSERT INTO t VALUES (1); DELETE FROM t", "WITH s AS (SELECT 1) UPDATE t SET a = 1", "CREATE TABLE u (a); DELETE FROM t",
+  ];
+  for (const sql of overwritingWrites) assert.equal(analyzeRepeatableWrite(sql), undefined, sql);
+});
+
+/** Returns a new directory with the first `count` migrations. Migration `n` appends the digit `n`. */
+function writeMigrations(count) {
+  const directory = `migrations-${crypto.randomUUID()}`;
+  const entries = Array.from({ length: count }, (_, index) => ({ when: index + 1, tag: `migration_${index + 1}` }));
+  mkdirSync(`${directory}/meta`, { recursive: true });
+  writeFileSync(`${directory}/meta/_journal.json`, JSON.stringify({ entries }));
+  const formatMigration = (digit) => `-- Custom SQL migration file, put your code below! --\nUPDATE history SET digits = digits || '${digit}';`;
+  for (const { when, tag } of entries) writeFileSync(`${directory}/${tag}.sql`, formatMigration(when));
+  return directory;
+}
+
+for (const mode of [undefined, "strict", "checked", "script"]) {
+  test(`instances of several releases apply each Drizzle migration once, in mode ${mode}`, async (context) => {
+    const volume = `migrators-${mode}`;
+    createVolume(volume, "CREATE TABLE history (digits TEXT); INSERT INTO history VALUES ('')");
+    const replicas = await Promise.all([0, 1, 2].map(() => openTestReplica(context, volume)));
+    replicas[0].subscribe();
+    const runMigrator = (replica, count) => {
+      const runStatements = async (statements) => { if (statements.length > 0) await replica.execute({ statements }, [], { mode }); };
+      return migrate(drizzle(replica), runStatements, { migrationsFolder: writeMigrations(count) });
+    };
+    for (const counts of [[1, 1, 1], [2, 3, 3], [5, 4, 3], [6, 7, 8], [9, 9, 9]]) {
+      await Promise.all([...replicas, replicas[2]].map((replica, index) => runMigrator(replica, counts[index % 3])));
+    }
+    assert.deepEqual(runSql(volume, "SELECT digits, (SELECT count(*) FROM __drizzle_migrations) FROM history"), [["123456789", 9]]);
+  });
+}

@@ -1,0 +1,16 @@
+# K553: a JavaScript migration never commits on a busy volume
+
+Status: fixed
+
+An independent test found it: with another commit every 25 ms, 0 of 15 attempts committed, for both Drizzle and Kysely.
+
+**Cause.** A large migration needs `strict` mode, and JavaScript took no reservation for it.
+
+**Fix.** The script of Drizzle's migrator runs with `retry`, which is safe with the guard of K545. Kysely's migration lock is now a transaction with `reserve`,
+which `TransactionRunner` accepts. With an `admin` token, a thread renews that reservation.
+
+**Rejected.** A public `reserve` option would leave existing programs failing.
+
+**Cost.** Each run of Kysely's `Migrator` syncs and delays other writers, even if nothing is pending. In a browser, no thread renews the reservation of 10 s.
+
+**Test.** `browser/javascript_migration_never_commits_on_busy_volume`.
