@@ -21,6 +21,8 @@ rely on seeing other connections' commits without a `commit` of their own, and e
 open.
 
 **Cost.** A connection that has read keeps its replica open, and its snapshot leased, until it commits or rolls back.
+In a development build, a resident point read took 44.8 µs of CPU time with a held view and 43.9 µs without, as a transaction of its
+own. In a transaction of 1,000 reads, it took 20.4 µs and 21.9 µs (medians of 7 alternating runs).
 
 **Test.** `python/read_transaction_mixes_snapshots`, and the generated transactions of
 `bindings/python/tests/test_isolation.py`.

@@ -14,6 +14,7 @@ use pyo3::{
 };
 
 use crate::{
+    Client,
     convert::{
         Parameters, convert_error, convert_rows, convert_value, extract_parameter, extract_value,
         find_mapping, parse_seconds, run_blocking,
@@ -216,6 +217,23 @@ impl Connection {
             true => Ok(()),
             false => connection.get_replica().sync_before_write(&[]).map(drop),
         })
+    }
+
+    fn configure_client(
+        &self,
+        py: Python<'_>,
+        timeout: f64,
+        refresh_token: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
+        let configure = |client| Client::configure(client, timeout, refresh_token).map(|it| it.0);
+        run_blocking(py, || {
+            self.0.access_slot(|slot| match slot {
+                Some(ConnectionSource::Pooled(pooled)) => Ok(pooled.configure_client(configure)),
+                _ => {
+                    Err(error!(InvalidArgument, "the connection is closed, or not from `connect`"))
+                }
+            })
+        })?
     }
 
     fn set_max_staleness(&self, py: Python<'_>, seconds: f64) -> PyResult<()> {

@@ -1,6 +1,8 @@
 """The connections of one process share a replica, but not their snapshots or options."""
 
 import random
+import subprocess
+import time
 from collections.abc import Callable
 from contextlib import closing
 from typing import Any
@@ -74,3 +76,24 @@ def test_max_staleness_implies_a_sync(volume: str, max_staleness: float) -> None
     with closing(lazypage.connect(volume, "web", max_staleness=max_staleness)) as connection:
         lazypage.Client().execute_remote(volume, TRANSFER, (0, 1))
         assert connection.execute(READ_BALANCE, (0,)).fetchall() == [(101,)]
+
+
+def test_a_later_connection_refreshes_the_token_itself(volume: str) -> None:
+    def create_token(lifetime: str) -> str:
+        flags = ["--volume", volume, "--access", "read", "--expires", lifetime]
+        return subprocess.check_output(["lazypage", "token", "create", *flags], text=True).strip()
+
+    token = create_token("1s")
+    with closing(lazypage.connect(volume, "web", token=token, offline=True)) as first:
+        second = lazypage.connect(
+            volume, "web", token=token, offline=True, refresh_token=lambda: create_token("1h")
+        )
+        first.replica.set_offline(False)
+        deadline = time.monotonic() + 120
+        with pytest.raises(lazypage.PermissionDeniedError, match="expired"):
+            while time.monotonic() < deadline:
+                first.sync()
+                time.sleep(0.1)
+        second.sync()
+        assert second.execute(READ_BALANCE, (0,)).fetchall() == [(100,)]
+        second.close()

@@ -1,6 +1,6 @@
 //! The connection to a cluster, shared by any number of replicas.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
@@ -16,6 +16,11 @@ use crate::{Platform, Replica, ReplicaOptions, token::Token};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// On a link with a shorter round trip, the pages follow their rows within milliseconds.
 const MIN_SLOW_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
+
+thread_local! {
+    /// The clone whose timeout and refresher apply to this thread's calls: see [`Client::run_as_caller`].
+    static CALLING_CLIENT: RefCell<Option<Client>> = const { RefCell::new(None) };
+}
 
 /// Returns a new token. It is called on the thread of the call that got `TokenExpired`.
 pub type TokenRefresher = Arc<dyn Fn() -> Result<String> + Send + Sync>;
@@ -158,6 +163,34 @@ impl Client {
         Replica::open(self.clone(), volume, store, options)
     }
 
+    /// Runs `call`, in which all clones of this client use this one's timeout and refresher. A replica
+    /// has one client, but every wait of a call happens on the caller's thread.
+    #[cfg(all(feature = "native", feature = "sql"))]
+    pub(crate) fn run_as_caller<T>(&self, call: impl FnOnce() -> T) -> T {
+        struct Restoration(Option<Client>);
+        impl Drop for Restoration {
+            fn drop(&mut self) {
+                CALLING_CLIENT.set(self.0.take());
+            }
+        }
+        let _restoration = Restoration(CALLING_CLIENT.replace(Some(self.clone())));
+        call()
+    }
+
+    /// Applies `read` to the clone that this thread's call belongs to.
+    fn read_caller_setting<T>(&self, read: impl Fn(&Client) -> T) -> T {
+        let read_caller = |caller: &RefCell<Option<Client>>| {
+            caller.borrow().as_ref().filter(|it| Arc::ptr_eq(&it.token, &self.token)).map(&read)
+        };
+        // A replica can be dropped by the destructor of another thread-local value.
+        CALLING_CLIENT.try_with(read_caller).ok().flatten().unwrap_or_else(|| read(self))
+    }
+
+    /// Returns the timeout of this thread's call.
+    pub(crate) fn get_call_timeout(&self) -> Duration {
+        self.read_caller_setting(|client| client.timeout)
+    }
+
     pub(crate) fn get_token(&self) -> Arc<str> {
         self.token.lock().text.clone()
     }
@@ -175,7 +208,8 @@ impl Client {
 
     /// Replaces `expired`, unless another thread has. Returns `false` if there is no callback.
     pub(crate) fn refresh_token(&self, expired: &str) -> Result<bool> {
-        let refresher = self.refresher.as_ref().map(|refresher| refresher.lock());
+        let refresher = self.read_caller_setting(|client| client.refresher.clone());
+        let refresher = refresher.as_ref().map(|refresher| refresher.lock());
         if *self.get_token() == *expired {
             let Some(refresher) = refresher else { return Ok(false) };
             self.set_token(&refresher()?);
@@ -192,7 +226,7 @@ impl Client {
         self.start_call_with(
             volume,
             operation,
-            CallOptions { is_bulk, ..CallOptions::new(self.timeout) },
+            CallOptions { is_bulk, ..CallOptions::new(self.get_call_timeout()) },
         )
     }
 

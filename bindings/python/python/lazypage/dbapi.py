@@ -125,6 +125,7 @@ def connect(
             isolation_level=isolation_level,
             detect_types=detect_types,
         )
+        connection._native.configure_client(timeout, refresh_token)
         if not reference.replica.get_status().is_offline:
             connection._native.sync_without_report()
     except BaseException:

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use lazypage_core::Result;
 
 use super::{Connection, ConnectionOptions};
-use crate::{ConnectionSettings, PooledReplica, Replica, engine::Engine};
+use crate::{Client, ConnectionSettings, PooledReplica, Replica, engine::Engine};
 
 /// A [`Connection`] on a [`PooledReplica`]. It keeps that open only during a call, and while it
 /// [is in a transaction](Connection::is_in_transaction) or holds a snapshot for its reads. Its settings and read tokens outlast a closing.
@@ -13,6 +13,8 @@ pub struct PooledConnection {
     connection: Connection,
     replica: PooledReplica,
     placeholder: Replica,
+    /// A clone of the replica's client, with this connection's timeout and token refresher.
+    client: Client,
     /// The opening of the replica that the previous call has used.
     last_engine: Weak<Engine>,
 }
@@ -29,6 +31,7 @@ impl PooledReplica {
         Ok(PooledConnection {
             connection,
             replica: self.clone(),
+            client: placeholder.engine.client.clone(),
             placeholder,
             last_engine: Weak::new(),
         })
@@ -36,10 +39,20 @@ impl PooledReplica {
 }
 
 impl PooledConnection {
+    /// Sets the timeout and the token refresher of this connection's calls. `configure` receives a clone
+    /// of the replica's client, and returns it with those settings.
+    pub fn configure_client<E>(
+        &mut self,
+        configure: impl FnOnce(Client) -> Result<Client, E>,
+    ) -> Result<(), E> {
+        self.client = configure(self.placeholder.engine.client.clone())?;
+        Ok(())
+    }
+
     /// Runs `call` without opening the replica, for example to roll back or to change options. `call`
     /// must run no statement.
     pub fn run_local_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> T) -> T {
-        let output = call(&mut self.connection);
+        let output = self.client.run_as_caller(|| call(&mut self.connection));
         if !self.connection.is_in_transaction() && self.connection.transaction.held_view.is_none() {
             self.connection.replica.engine = self.placeholder.engine.clone();
         }
@@ -50,7 +63,7 @@ impl PooledConnection {
     pub fn run_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let connection = &mut self.connection;
         if Arc::ptr_eq(&connection.replica.engine, &self.placeholder.engine) {
-            let engine = self.replica.acquire_replica()?.engine;
+            let engine = self.client.run_as_caller(|| self.replica.acquire_replica())?.engine;
             if self.last_engine.as_ptr() != Arc::as_ptr(&engine) {
                 self.last_engine = Arc::downgrade(&engine);
                 // Data versions of different openings are not comparable, so the reads are checked again.

@@ -18,7 +18,8 @@ impl Shared {
         while let Some(call) = self.device.poll_call(&*client.platform, client.get_access()) {
             let volume = self.device.state.get_volume_ref();
             let Call { id, operation, is_bulk, expected_reply_bytes } = call;
-            let options = CallOptions { timeout: client.timeout, is_bulk, expected_reply_bytes };
+            let options =
+                CallOptions { timeout: client.get_call_timeout(), is_bulk, expected_reply_bytes };
             self.streams.push((id, client.start_call_with(volume, operation, options)));
         }
         let is_changed = self.streams.len() != stream_count || get_counts(self) != counts;

@@ -25,7 +25,7 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub fn new(engine: &Engine) -> Self {
-        Self::with_timeout(engine, engine.client.timeout)
+        Self::with_timeout(engine, engine.client.get_call_timeout())
     }
 
     pub fn with_timeout(engine: &Engine, timeout: Duration) -> Self {
@@ -50,7 +50,7 @@ impl Retry {
     pub fn get_deadline(&self) -> Duration {
         let count = self.client.transport.count_storage_progress();
         if self.storage_progress_count.replace(count) != count
-            && self.timeout >= self.client.timeout
+            && self.timeout >= self.client.get_call_timeout()
         {
             self.deadline
                 .set(self.client.platform.get_monotonic_time().saturating_add(self.timeout));
