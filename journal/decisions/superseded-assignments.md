@@ -18,7 +18,10 @@ failed one. The older value then replaced the newer one (K526, K527). That happe
   restored the value that the older one expects. The map therefore also has a hash of each value. A `script` write that may overlap runs on the
   device first, so that an increment or an edit of another row is still retried.
 - A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
-- A write whose changes are not recorded counts as assigning every column that it can write. `mine` is then refused for a changed value of
+  One that was sent before the failure needs no run: it commits only if it does not depend on the failed write. The first version counted it
+  as unknown, and so refused `mine` after any wake in which the server had recorded two edits of one column.
+- A retry counts as failed until it has its outcome, because it can be refused again.
+- Another write whose changes are not recorded counts as assigning every column that it can write. `mine` is then refused for a changed value of
   such a column. So it is after 65,536 cells.
 
 ## Rejected

@@ -145,11 +145,11 @@ impl Assignments {
         cell.1 = value_hash;
     }
 
-    /// Applies [`Change::CellsAssigned`]. `failed` are the entries that are not live.
+    /// Applies [`Change::CellsAssigned`]. `unapplied` are the entries that have not succeeded.
     pub fn add_assignments<'a>(
         &mut self,
         added: Self,
-        failed: impl Iterator<Item = &'a OutboxEntry>,
+        unapplied: impl Iterator<Item = &'a OutboxEntry>,
     ) {
         let merge_parts = |target: &mut BTreeMap<_, WriteOrder>, parts: BTreeMap<_, _>| {
             for (part, order) in parts {
@@ -163,7 +163,7 @@ impl Assignments {
         if self.cells.len() <= MAX_CELL_COUNT {
             return;
         }
-        let oldest_sequence = failed.map(OutboxEntry::get_first_sequence).min();
+        let oldest_sequence = unapplied.map(OutboxEntry::get_first_sequence).min();
         self.cells.retain(|_, (order, _)| Some(order.first_sequence) > oldest_sequence);
         if self.cells.len() > MAX_CELL_COUNT / 2 {
             self.cells.clear();
@@ -240,6 +240,20 @@ impl NewerAssignments {
     }
 }
 
+impl OutboxEntry {
+    /// Returns whether it is a queued retry that no resolution has compared with the newer writes. It
+    /// can fail again, and so counts as failed here.
+    pub(crate) fn is_unresolved_retry(&self) -> bool {
+        self.is_queued() && self.is_retry && self.resolved_sequence != self.sequence
+    }
+
+    /// Returns whether it has no keys, and was sent before any write that it may supersede had failed.
+    /// It then commits only if it is independent of those writes, and so shares no cell with them.
+    fn is_independent_of_failed_writes(&self) -> bool {
+        self.is_sent && !self.has_keys() && !self.is_sent_after_failure
+    }
+}
+
 impl ReplicaState {
     /// Returns whether `entry` can write a column that an older failed write can write.
     fn may_supersede_failed_write(&self, entry: &OutboxEntry) -> bool {
@@ -247,9 +261,25 @@ impl ReplicaState {
             failed.get_first_sequence() < entry.get_first_sequence()
                 && may_write_same_column(&failed.accesses, &entry.accesses)
         };
+        let entries = &self.ledger.entries;
+        let retries = &entries.get_index().unresolved_retries;
+        let mut failed =
+            self.iterate_failed_entries().chain(entries.select_entries(retries.iter()));
         self.get_withdrawn_entry_count() > 0
-            || self.get_failed_entry_count() > MAX_COMPARED_ENTRY_COUNT
-            || self.iterate_failed_entries().any(is_superseded)
+            || self.get_failed_entry_count() + retries.len() > MAX_COMPARED_ENTRY_COUNT
+            || failed.any(is_superseded)
+    }
+
+    /// Precedes each request that carries the write `id`.
+    pub(crate) fn mark_if_sent_after_failure(&mut self, id: TransactionId) {
+        let is_unmarked = |entry: &&OutboxEntry| {
+            entry.is_queued() && !entry.has_keys() && !entry.is_sent_after_failure
+        };
+        let entry = self.find_entry(id).filter(is_unmarked);
+        if let Some(entry) = entry.filter(|entry| self.may_supersede_failed_write(entry)) {
+            let marked = OutboxEntry { is_sent_after_failure: true, ..entry.clone() };
+            self.ledger.append_change(Change::EntryStored(Box::new(marked)));
+        }
     }
 
     /// Returns whether the queued `entry` must run on the device, to show which cells it supersedes.
@@ -261,11 +291,16 @@ impl ReplicaState {
 
     /// Stores the assignments of `applied`, which has succeeded, if a failed write needs them.
     pub(crate) fn store_assignments(&mut self, applied: &OutboxEntry) {
-        if self.get_live_entry_count() == self.ledger.entries.get_count() {
+        let entries = &self.ledger.entries;
+        if self.get_live_entry_count() == entries.get_count()
+            && entries.get_index().unresolved_retries.is_empty()
+        {
             if self.ledger.assignments != Assignments::default() {
                 self.ledger.append_change(Change::AssignmentsCleared);
             }
-        } else if self.may_supersede_failed_write(applied) {
+        } else if !applied.is_independent_of_failed_writes()
+            && self.may_supersede_failed_write(applied)
+        {
             // The changes of a script that cannot be read count as unlisted.
             let script = self.load_script_skeleton(applied).ok().flatten();
             let mut assignments = Assignments::default();
@@ -277,7 +312,9 @@ impl ReplicaState {
     /// Returns the stored assignments, and those of the queued writes that may supersede a failed one.
     pub(crate) fn collect_assignments(&self) -> Result<Arc<Assignments>> {
         let mut assignments = self.ledger.assignments.clone();
-        let queued = self.iterate_undecided_entries().filter(|entry| entry.is_queued());
+        let queued = self
+            .iterate_undecided_entries()
+            .filter(|entry| entry.is_queued() && !entry.is_independent_of_failed_writes());
         for entry in queued.filter(|entry| self.may_supersede_failed_write(entry)) {
             assignments.add_write(entry, self.load_script_skeleton(entry)?.as_ref());
         }

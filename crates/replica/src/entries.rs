@@ -59,6 +59,8 @@ pub(crate) struct Index {
     /// The live entries that may change the schema.
     pub schema_changes: BTreeSet<u64>,
     pub discarding: BTreeSet<u64>,
+    /// The entries for which [`OutboxEntry::is_unresolved_retry`].
+    pub unresolved_retries: BTreeSet<u64>,
     /// The entries for which [`OutboxEntry::needs_recording`].
     pub unrecorded: BTreeSet<u64>,
     /// The entries for which [`OutboxEntry::lacks_successor`].
@@ -104,6 +106,7 @@ impl Index {
                 entry.is_live() && entry.accesses == ScriptAccesses::Unknown,
             ),
             (&mut self.discarding, entry.state == EntryState::Discarding),
+            (&mut self.unresolved_retries, entry.is_unresolved_retry()),
             (&mut self.unrecorded, entry.needs_recording()),
             (&mut self.without_successor, entry.lacks_successor()),
         ] {

@@ -137,6 +137,8 @@ pub struct OutboxEntry {
     /// The `sequence` that its last resolution gave it, or 0. That resolution has taken the writes
     /// before it into account.
     pub(crate) resolved_sequence: u64,
+    /// Whether it was sent without its keys, while an older write that it may supersede had failed.
+    pub(crate) is_sent_after_failure: bool,
     /// The script of an entry that is not stored yet.
     #[serde(skip)]
     pub(crate) new_script: Option<Arc<Script>>,
@@ -194,6 +196,7 @@ impl OutboxEntry {
             stored_script: None,
             first_sequence: 0,
             resolved_sequence: 0,
+            is_sent_after_failure: false,
             new_script: None,
             successor_token: None,
             source_script: None,

@@ -158,8 +158,9 @@ impl Content {
                 }
             }
             Change::CellsAssigned(added) => {
-                let failed = self.entries.iterate_entries().filter(|entry| !entry.is_live());
-                self.assignments.add_assignments(*added, failed);
+                let entries = self.entries.iterate_entries();
+                let unapplied = entries.filter(|entry| entry.get_applied_lsn().is_none());
+                self.assignments.add_assignments(*added, unapplied);
             }
             Change::AssignmentsCleared => self.assignments = Assignments::default(),
             Change::VolumeRestored(id) => self.bind_restored_volume(id),

@@ -384,6 +384,7 @@ impl ReplicaState {
     pub(crate) fn build_writes(&mut self, batch: &Batch) -> Result<Vec<Write>> {
         let (mut marks, mut writes) = (Vec::new(), Vec::new());
         for &id in &batch.ids {
+            self.mark_if_sent_after_failure(id);
             let entry = self.get_entry(id)?;
             let is_marked = entry.is_sent && !entry.has_obsolete_request;
             marks.extend((!is_marked).then_some(Change::EntrySent(id)));

@@ -282,7 +282,7 @@ impl Rebase<'_, '_> {
                     let error = error!(
                         InvalidArgument,
                         "write {} would overwrite {}.{name}, which a later write of this device may \
-                         have assigned: keep theirs, supply the value, or force or discard the write",
+                         have assigned: sync first, keep theirs, supply the value, or force or discard the write",
                         write.id,
                         row.table
                     );

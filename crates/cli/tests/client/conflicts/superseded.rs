@@ -159,6 +159,23 @@ fn retry_of_a_script_that_adds_to_the_newer_value_commits() {
 }
 
 #[test]
+fn newer_write_that_commits_while_the_older_one_is_retried_still_wins() {
+    for is_synced in [false, true] {
+        let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &[JOB_EDIT_SQL], RIVAL_SQL);
+        let older_id = device.list_outbox()[0].transaction_id;
+        device.queue_sql("UPDATE job SET status = 'newer' WHERE id = 1", WriteMode::Checked);
+        if is_synced {
+            device.sync().unwrap();
+        }
+        device.queue_sql("UPDATE setting SET unit = 'km'", WriteMode::Checked);
+        device.retry_write(older_id).unwrap();
+        assert_eq!(device.sync().unwrap().refused.len(), 1);
+        resolve_and_sync(&device, &Resolution::KeepMine);
+        assert_eq!(get_head_value(&volume, "SELECT status FROM job"), "newer".into());
+    }
+}
+
+#[test]
 fn newer_refused_write_wins_over_an_older_one_that_a_retry_has_moved_behind_it() {
     let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &[JOB_EDIT_SQL], RIVAL_SQL);
     let older_id = device.list_outbox()[0].transaction_id;
