@@ -61,6 +61,36 @@ fn has_no_remaining_change(
     })
 }
 
+/// Returns whether newer writes of the device may have assigned all that `script` does. `conflict` must
+/// then list each of its rows, with values that keeping mine leaves as they are. If the conflict has
+/// several writes, `mine` is the value of the last one.
+fn may_be_superseded(script: &Script, conflict: &WriteConflict) -> bool {
+    let is_listed = |RowChange { table, key, kind, columns, .. }: &RowChange| {
+        let rows = conflict.rows.iter().filter(|row| (&row.table, &row.key) == (table, key));
+        let rows = Vec::from_iter(rows.filter(|row| row.cause <= RowCause::SideEffect));
+        let is_kept = |name: &String| {
+            rows.iter().flat_map(|row| &row.columns).any(|column| {
+                column.name == *name
+                    && (column.mine == column.theirs || !conflict.blocked_ids.is_empty())
+            })
+        };
+        let is_update = *kind == RowChangeKind::Update;
+        // The write can assign a cell twice, and restore its value.
+        let is_restored = |name: &String| {
+            let changes = script.write_set.iterate_changes();
+            let changes = changes.filter(|other| (&other.table, &other.key) == (table, key));
+            let cells = changes.flat_map(|other| &other.columns).filter(|cell| cell.0 == *name);
+            let cells = Vec::from_iter(cells);
+            cells[0].1 == cells[cells.len() - 1].2
+        };
+        !rows.is_empty()
+            && (!is_update || columns.iter().all(|cell| is_kept(&cell.0) || is_restored(&cell.0)))
+    };
+    let mut changes =
+        script.write_set.iterate_changes().filter(|it| it.source.is_primary()).peekable();
+    changes.peek().is_some() && changes.all(is_listed)
+}
+
 /// Returns the table and the key of a generated upsert that assigns a value. Its key is its second value.
 fn parse_upsert(sql: &str) -> Option<(&str, i64)> {
     let (table, values) = sql.strip_prefix("INSERT INTO ")?.split_once(" VALUES (")?;
@@ -215,6 +245,10 @@ impl<M: Machine> Application<M> {
             Vec::from_iter([&conflict.transaction_id].into_iter().chain(&conflict.blocked_ids));
         let find_script = |id| outbox.iter().find(|it| it.transaction_id == id)?.script.as_ref();
         let scripts = Vec::from_iter(ids.iter().map(|id| find_script(**id)));
+        // The outbox lists the scripts without their recorded changes.
+        let read_recording =
+            |id: &&TransactionId| self.get_replica().read_write_script(**id).ok()?;
+        let recordings = Vec::from_iter(ids.iter().map(read_recording));
         let (resolution, row_resolutions) = self.draw_resolution(conflict);
         if self.random.random_ratio(1, 4) {
             // The user thinks, while other devices write.
@@ -249,11 +283,16 @@ impl<M: Machine> Application<M> {
         for (index, id) in ids.into_iter().enumerate() {
             let may_leave_nothing = may_leave_nothing
                 && !has_unrelated_insert(&log.writes[log.find_write_index(*id)], conflict);
+            let later_writes = &log.writes[log.find_write_index(*id) + 1..];
+            let is_superseded = later_writes.iter().any(|later| later.device_index == self.index)
+                && recordings[index]
+                    .as_ref()
+                    .is_some_and(|script| may_be_superseded(script, conflict));
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
             let is_empty = scripts[index]
                 .is_some_and(|it| has_no_remaining_change(it, &scripts[index + 1..], conflict));
-            fate.may_be_dropped |= may_leave_nothing || is_empty || fate.is_shared;
+            fate.may_be_dropped |= may_leave_nothing || is_empty || is_superseded || fate.is_shared;
             fate.resolutions.push(resolved.clone());
         }
         Ok(())

@@ -185,6 +185,8 @@ impl Audit<'_> {
                 let expected = match resolution {
                     Resolution::KeepTheirs => find_value(before, &key, &column.name),
                     Resolution::Values(values) if values[0].0 == column.name => Some(&values[0].1),
+                    // The write leaves out the assignment that a newer one has superseded.
+                    _ if column.mine == column.theirs => find_value(before, &key, &column.name),
                     _ => Some(&column.mine),
                 };
                 assert!(
