@@ -718,7 +718,9 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             counts[f"error {error} in {event['type']}"] += 1
             # docs/reference/rust-client.md lists the writes that cannot be retried or forced.
             is_documented = event["type"] == "resolve" and re.search(
-                "has no expectations|never inserted|the outbox has no write", event["message"]
+                "has no expectations|never inserted|the outbox has no write"
+                "|a retry of write .* can overwrite a value that a later write",
+                event["message"],
             )
             # `VolumeChecker.check_outcomes` checks that another resolution exists.
             is_documented = is_documented or (

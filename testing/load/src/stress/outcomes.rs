@@ -146,7 +146,15 @@ impl Device<'_> {
             (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
             (Some(script), 1) => ("repeated_writes", self.repeat_write(write, script)),
             _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
-            _ => ("retried_writes", self.driver.replica.retry_write(id).map(drop)),
+            _ => match self.driver.replica.retry_write(id) {
+                Err(error)
+                    if error.message.contains("can overwrite a value that a later write") =>
+                {
+                    self.context.increment_count("superseded_writes");
+                    return self.driver.replica.discard_write(id);
+                }
+                result => ("retried_writes", result.map(drop)),
+            },
         };
         self.context.increment_count(kind);
         self.report_outcomes();
