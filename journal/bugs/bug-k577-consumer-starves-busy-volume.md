@@ -21,6 +21,8 @@ See [the decision](../decisions/change-feed.md#one-volume-never-stops-the-others
 
 ## Cost
 A busy volume's commit records are listed several times for one batch. While a shard has no leader, each read waits at least 0.2 s for it.
+The servers' CPU time for one delivered commit was 44, 40 and 58 µs before, and 36, 57 and 42 µs after. Those are alternating runs of development
+builds on a loaded machine, each with 20 reads of 2,000 commits on 100 volumes.
 
 ## Tests
 `feed/consumer_starves_busy_volume`, `feed/failing_volume_does_not_stop_others`, `feed/leaderless_shard_does_not_stop_others`.
