@@ -157,10 +157,13 @@ enum Phase {
 }
 
 impl Connection {
-    /// Creates a connection with the settings of `replica`. Many may share one replica.
+    /// Creates a connection with the settings of `replica`. Many may share one replica. None of them
+    /// reads a write whose `commit` still awaits its outcome.
     pub fn new(replica: Replica, options: ConnectionOptions) -> Self {
+        let mut settings = replica.get_settings().clone();
+        settings.is_isolated = true;
         Self {
-            replica,
+            replica: replica.with_settings(settings),
             options,
             transaction: Default::default(),
             unknown_counters: Default::default(),
@@ -195,6 +198,7 @@ impl Connection {
     ) -> Result<T> {
         let mut settings = self.replica.get_settings().clone();
         let output = update(&mut settings)?;
+        settings.is_isolated = true;
         if let Phase::Writing(transaction) = &mut self.transaction.phase {
             transaction.set_settings(settings.clone())?;
         }

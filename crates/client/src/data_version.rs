@@ -32,9 +32,14 @@ impl Replica {
     /// Returns a number that changes whenever a read may return other rows, without using the network.
     /// It can also change when none does.
     pub fn get_data_version(&self) -> u128 {
-        let version = DataVersion::read(&self.engine.lock_current().state);
+        let shared = self.engine.lock_current();
+        let version = DataVersion::read(&shared.state);
+        let awaited = shared.state.find_awaited_entry(|_| true);
+        let hidden_sequence = awaited.filter(|_| self.settings.is_isolated).map(|it| it.sequence);
+        drop(shared);
         // A read waits for the snapshot that follows an inexact commit.
-        let text = format!("{:?}", DataVersion { inexact_commit_count: 0, ..version });
+        let text =
+            format!("{:?}", (DataVersion { inexact_commit_count: 0, ..version }, hidden_sequence));
         u128::from_le_bytes(Digest::hash_bytes(text.as_bytes()).0)
     }
 }

@@ -5,6 +5,7 @@ mod bounded_read;
 mod catalog;
 mod duplicates;
 mod edit_reads;
+mod isolation;
 mod numbers;
 mod pins;
 mod portability;

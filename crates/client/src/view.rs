@@ -90,6 +90,8 @@ pub(crate) struct View {
     /// writes preserve it.
     pub base: Option<SnapshotId>,
     pub progress: Progress,
+    /// It considers no entry with a higher sequence, also when it is completed.
+    pub max_sequence: u64,
     /// The network failure because of which it is partial, for the transaction that opened it.
     pub completion_error: Option<Error>,
     /// An earlier entry without a recording was made on an earlier snapshot, so it cannot run here.
@@ -128,6 +130,7 @@ impl View {
             version: u128::from_le_bytes(snapshot.id.hash.0),
             base: Some(snapshot.id),
             progress: Progress { resident_page_count, ..Progress::default() },
+            max_sequence: u64::MAX,
             completion_error: None,
             first_recordable_sequence: shared.state.get_first_recordable_sequence(),
             foreign_move_count: shared.state.get_foreign_move_count(),
@@ -208,7 +211,7 @@ impl View {
     /// Applies the next entries, as long as they are pages that were built on this content.
     pub fn apply_page_writes(&mut self, state: &ReplicaState) {
         for entry in state.iterate_live_entries_after(self.progress.last_sequence) {
-            if !self.apply_page_write(entry) {
+            if entry.sequence > self.max_sequence || !self.apply_page_write(entry) {
                 return;
             }
         }

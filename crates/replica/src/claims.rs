@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lazypage_core::{Result, TransactionId, bail};
 
-use crate::ReplicaState;
+use crate::{OutboxEntry, ReplicaState};
 
 /// While it exists, the refusal of its write is hidden from other calls.
 #[derive(Clone, Debug)]
@@ -27,6 +27,18 @@ impl ReplicaState {
     /// Returns whether a call has claimed the write `id`.
     pub fn is_claimed(&self, id: TransactionId) -> bool {
         self.claims.get(&id).is_some_and(|claim| claim.strong_count() > 0)
+    }
+
+    /// Returns the first queued write for which `is_included`, and whose outcome a call awaits. A
+    /// background write does not count, since it lets other writes continue.
+    pub fn find_awaited_entry(
+        &self,
+        is_included: fn(&OutboxEntry) -> bool,
+    ) -> Option<&OutboxEntry> {
+        let claims = self.claims.iter().filter(|(_, claim)| claim.strong_count() > 0);
+        let entries = claims.filter_map(|(id, _)| self.find_entry(*id));
+        let awaited = entries.filter(|it| it.is_queued() && !it.is_background && is_included(it));
+        awaited.min_by_key(|entry| entry.sequence)
     }
 
     /// Fails if another call is about to return the refusal of `id`.

@@ -223,7 +223,7 @@ impl Connection {
         } else {
             let has_only_own_reads = self.options.write_options.based_on.is_none();
             let read_version = self.transaction.first_data_version.filter(|_| has_only_own_reads);
-            Phase::Writing(Box::new(self.replica.begin_write_after_reads(&options, read_version)?))
+            Phase::Writing(Box::new(self.replica.begin_isolated_write(&options, read_version)?))
         };
         self.transaction.view_data_version = Some(data_version);
         if let Phase::Reading(reading) = std::mem::replace(&mut self.transaction.phase, phase) {

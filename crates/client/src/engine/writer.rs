@@ -4,7 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{Result, TransactionId, bail};
 
-use super::{Engine, Shared};
+use lazypage_replica::OutboxEntry;
+
+use super::{Engine, Retry, Shared};
+
+/// The end of a claim wakes no thread, so a wait for it checks again after this time.
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct WriterLock {
@@ -35,15 +40,34 @@ impl Engine {
         self.acquire_writer_when(|_| true)
     }
 
-    /// Also waits while a call awaits the outcome of the previous attempt of any transaction. The new
-    /// attempt would read that one's rows, and so be blocked by its refusal.
+    /// Also waits while a call awaits the outcome of the previous attempt of any transaction, or of
+    /// another write. The new attempt would read that one's rows, and so be blocked by its refusal.
     pub fn acquire_writer_for_attempt(self: &Arc<Self>) -> Result<WriterGuard> {
-        self.acquire_writer_when(|shared| {
+        let writer = self.acquire_writer_when(|shared| {
             let claimed_id =
                 shared.writer_lock.attempt_id.filter(|&id| shared.state.is_claimed(id));
             let entry = claimed_id.and_then(|id| shared.state.find_entry(id));
             shared.is_offline || entry.is_none_or(|entry| entry.get_applied_lsn().is_some())
-        })
+        })?;
+        self.wait_for_awaited_writes(|_| true)?;
+        Ok(writer)
+    }
+
+    /// Waits until no call awaits the outcome of a stored write for which `is_included`.
+    pub fn wait_for_awaited_writes(&self, is_included: fn(&OutboxEntry) -> bool) -> Result<()> {
+        let end_sequence = self.lock().state.get_next_sequence();
+        let is_finished = |shared: &Shared| {
+            let awaited = shared.state.find_awaited_entry(is_included);
+            shared.is_offline || awaited.is_none_or(|entry| entry.sequence >= end_sequence)
+        };
+        let mut retry = Retry::new(self);
+        while !is_finished(&self.lock_current()) {
+            let wake_time = self.get_time().saturating_add(CLAIM_POLL_INTERVAL);
+            self.upload_with_wake_time(&mut retry, None, wake_time, |shared| {
+                (is_finished(shared) || self.get_time() >= wake_time).then_some(())
+            })?;
+        }
+        Ok(())
     }
 
     fn acquire_writer_when(

@@ -202,7 +202,7 @@ impl Replica {
         let may_fetch = self.prepare_read(Some(script))?;
         let view = match options.confirmed_only {
             true => View::create_confirmed(&mut self.engine.lock_current())?,
-            false => self.engine.open_view()?,
+            false => self.engine.open_view_up_to(self.find_last_visible_sequence()?)?,
         };
         // The server's rows lack the device's own writes.
         let is_confirmed = view.progress.get_entry_count() == 0;
@@ -291,8 +291,10 @@ impl Replica {
     fn open_read_view(&self, options: ReadOptions, may_fetch: bool) -> Result<View> {
         match (options.confirmed_only, may_fetch) {
             (true, _) => View::create_confirmed(&mut self.engine.lock_current()),
-            (false, true) => self.engine.open_complete_view(),
-            (false, false) => self.engine.open_view(),
+            (false, true) => {
+                self.engine.open_complete_view_up_to(self.find_last_visible_sequence()?)
+            }
+            (false, false) => self.engine.open_view_up_to(self.find_last_visible_sequence()?),
         }
     }
 

@@ -68,19 +68,29 @@ fn is_prefix_of_outbox(stored: &Progress, state: &ReplicaState) -> bool {
 impl Engine {
     /// Returns the snapshot with every live entry, without using the network.
     pub(super) fn open_view(self: &Arc<Self>) -> Result<View> {
-        self.build_view(Purpose::Extend)
+        self.open_view_up_to(u64::MAX)
+    }
+
+    /// Like [`Self::open_view`], without the entries after `max_sequence`.
+    pub(super) fn open_view_up_to(self: &Arc<Self>, max_sequence: u64) -> Result<View> {
+        self.build_view_up_to(Purpose::Extend, max_sequence)
     }
 
     /// Like [`Self::open_view`], for a transaction that cannot be repeated. If the view is partial,
     /// tries to complete it first.
     pub(crate) fn open_complete_view(self: &Arc<Self>) -> Result<View> {
-        let view = self.open_view()?;
+        self.open_complete_view_up_to(u64::MAX)
+    }
+
+    /// Like [`Self::open_complete_view`], without the entries after `max_sequence`.
+    pub(super) fn open_complete_view_up_to(self: &Arc<Self>, max_sequence: u64) -> Result<View> {
+        let view = self.open_view_up_to(max_sequence)?;
         // Every statement fails on an unreadable view, so it is fetched even after a failed call.
         let may_fetch = view.progress.is_unreadable || !self.lock().is_unreachable;
         let (mut view, error) = match self.complete_view(view, &[], may_fetch) {
             Err(error) if error.kind.is_transient() => {
                 self.lock().is_unreachable = true;
-                (self.open_view()?, error)
+                (self.open_view_up_to(max_sequence)?, error)
             }
             Ok(view) if !may_fetch => (view, error!(Unavailable, "the last request has failed")),
             result => return result,
@@ -107,18 +117,18 @@ impl Engine {
             return self.replay_on_new_pages(view);
         }
         let has_queued_write = shared.state.iterate_undecided_entries().next().is_some();
-        let last_sequence = view.progress.last_sequence;
+        let (last_sequence, max_sequence) = (view.progress.last_sequence, view.max_sequence);
         drop((view, shared));
         // A sync takes one round trip, but it would send the queued writes.
         if has_queued_write {
-            let view = self.build_view(Purpose::Rebuild)?;
+            let view = self.build_view_up_to(Purpose::Rebuild, max_sequence)?;
             if !view.progress.is_partial {
                 return Ok(view);
             }
         }
         self.sync(scripts, None, &mut Retry::new(self))?;
         let completion_error = self.check_writes_are_decided(last_sequence).err();
-        let mut view = self.build_view(Purpose::Rebuild)?;
+        let mut view = self.build_view_up_to(Purpose::Rebuild, max_sequence)?;
         if view.progress.is_partial && view.progress.last_sequence > last_sequence {
             // The transaction need not see the writes that other threads have submitted since it began.
             view = self.build_view_up_to(Purpose::Rebuild, last_sequence)?;
@@ -133,16 +143,17 @@ impl Engine {
         if !view.has_new_pages(&mut shared) && view.is_current(&shared.state) {
             return Ok(view);
         }
+        let max_sequence = view.max_sequence;
         // Without these references, the file is emptied before the replay.
         drop((view, shared.cached_view.take(), shared));
         self.connections.discard_stored_view();
-        self.open_view()
+        self.open_view_up_to(max_sequence)
     }
 
     /// Records each `checked` entry that lacks expectations, or cancels it if it fails. Also stores the
     /// pending successors of read tokens.
     pub(crate) fn record_outbox(self: &Arc<Self>) -> Result<()> {
-        self.build_view(Purpose::Record).map(drop)
+        self.build_view_up_to(Purpose::Record, u64::MAX).map(drop)
     }
 
     /// Records the entries that were made before the replica's last move. Returns the sequence that
@@ -176,10 +187,6 @@ impl Engine {
         Ok(base.end_sequence)
     }
 
-    fn build_view(self: &Arc<Self>, purpose: Purpose) -> Result<View> {
-        self.build_view_up_to(purpose, u64::MAX)
-    }
-
     /// Replays no entry after `max_sequence`.
     fn build_view_up_to(self: &Arc<Self>, purpose: Purpose, max_sequence: u64) -> Result<View> {
         'restart: loop {
@@ -193,15 +200,19 @@ impl Engine {
             {
                 continue;
             }
-            let cached = shared.cached_view.take_if(|_| purpose == Purpose::Extend);
+            let is_cache_ahead = shared.cached_view.as_ref().is_some_and(|view| {
+                view.progress.last_sequence > max_sequence && view.is_current(&shared.state)
+            });
+            let uses_cache = purpose == Purpose::Extend && !is_cache_ahead;
+            let cached = shared.cached_view.take_if(|_| uses_cache);
             let cached = cached.filter(|view| view.is_current(&shared.state));
             let is_cached = cached.is_some();
             let mut view = cached.map_or_else(|| View::create_confirmed(&mut shared), Ok)?;
-            view.completion_error = None;
+            (view.completion_error, view.max_sequence) = (None, max_sequence);
             if purpose != Purpose::Record {
                 view.apply_page_writes(&shared.state);
             }
-            if purpose == Purpose::Extend {
+            if uses_cache {
                 if !is_cached {
                     self.restore_view(&mut view, &shared.state);
                 }
@@ -261,7 +272,9 @@ impl Engine {
     /// Advances `view` to the stored one if that is current, and otherwise frees its file.
     fn restore_view(&self, view: &mut View, state: &ReplicaState) {
         let is_usable = |stored: &Progress| {
-            stored.last_sequence > view.progress.last_sequence && is_prefix_of_outbox(stored, state)
+            stored.last_sequence > view.progress.last_sequence
+                && stored.last_sequence <= view.max_sequence
+                && is_prefix_of_outbox(stored, state)
         };
         if let Some((pages, progress)) =
             self.connections.load_view(self, view.snapshot.id, is_usable)
@@ -346,7 +359,7 @@ impl Session {
             ..RunMode::Replay.into()
         };
         match self.run_script(script, options) {
-            Err(error) if is_terminal_error(&error) => Ok(()),
+            Err(error) if is_failure_of_write(&error) => Ok(()),
             result => self.apply_changes(result?.changes.as_ref()),
         }
     }
@@ -357,6 +370,7 @@ impl Session {
             return Ok(false);
         }
         if !entry.is_opaque && !self.needs_earlier_snapshot(entry) {
+            self.complete_accesses(entry, &script);
             self.allow_partial_writes();
             match self.run_entry(entry, &script) {
                 Ok(mut execution) if self.is_run_showable(entry, &script, &execution) => {
@@ -377,8 +391,8 @@ impl Session {
                 {
                     return Ok(false);
                 }
-                Err(error) if error.kind == ErrorKind::NotResident || is_terminal_error(&error) => {
-                }
+                Err(error)
+                    if error.kind == ErrorKind::NotResident || is_failure_of_write(&error) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -494,6 +508,7 @@ impl Session {
             // Its recording has exceeded a limit, and is left to the servers.
             return self.replay_prelude_write(&script).map(|()| true);
         }
+        self.complete_accesses(entry, &script);
         let result = match entry.needs_recording() {
             true => self.run_script(
                 &script,
@@ -517,9 +532,12 @@ impl Session {
                 }
                 self.apply_changes(execution.changes.as_ref()).map(|()| true)
             }
-            Err(error) if is_terminal_error(&error) => {
-                if entry.needs_recording() {
+            Err(error) if is_failure_of_write(&error) => {
+                if entry.needs_keys() {
                     self.list_missing_accesses(entry.sequence);
+                }
+                if entry.needs_recording() {
+                    engine.lock().state.mark_failed_locally(id);
                     engine.update(|shared| shared.state.cancel_entry(id, error));
                 } else if error.kind != ErrorKind::LimitExceeded {
                     engine.lock().state.mark_failed_locally(id);
@@ -527,6 +545,14 @@ impl Session {
                 Ok(false)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Lists the accesses of `entry`, if it was queued without the schema's pages.
+    fn complete_accesses(&mut self, entry: &OutboxEntry, script: &Script) {
+        if entry.is_queued() && entry.accesses == ScriptAccesses::AnyRows {
+            let accesses = self.list_accesses(script);
+            self.get_reader().engine.lock().state.store_accesses(entry.get_id(), accesses);
         }
     }
 
@@ -558,7 +584,7 @@ impl Session {
         match script.map(|script| self.get_connection().forget_written_tables(script)) {
             Some(Ok(changes)) => return self.apply_pages(changes.as_ref()),
             Some(Err(error))
-                if error.kind != ErrorKind::NotResident && !is_terminal_error(&error) =>
+                if error.kind != ErrorKind::NotResident && !is_failure_of_write(&error) =>
             {
                 return Err(error);
             }
@@ -605,6 +631,15 @@ impl Session {
         self.get_connection().get_partial_state().has_unknown_pages |= omission > Omission::Nothing;
         Ok(())
     }
+}
+
+/// Returns whether every run of a write on this view ends with `error`. That includes SQLite's own
+/// `Corrupt`: the pages have matched their checksums, so the snapshot itself is inconsistent.
+fn is_failure_of_write(error: &lazypage_core::Error) -> bool {
+    is_terminal_error(error)
+        || (error.kind == ErrorKind::Corrupt
+            && error.sqlite_code.is_some()
+            && !error.is_from_page_source)
 }
 
 fn is_queued_script(entry: &OutboxEntry) -> bool {

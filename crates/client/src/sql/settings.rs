@@ -27,6 +27,8 @@ pub struct ConnectionSettings {
     pub(super) definitions: Option<Arc<UserDefinitions>>,
     pub(super) user_version: Option<i32>,
     pub(super) is_local_only: bool,
+    /// Whether transactions never see a write whose outcome another call awaits.
+    pub(crate) is_isolated: bool,
     pub(super) row_spool: Option<SharedRowSpool>,
 }
 

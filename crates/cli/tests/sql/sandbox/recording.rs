@@ -16,7 +16,7 @@ fn create_checked_write(sql: &str) -> Write {
 }
 
 /// Sends `writes`, which were queued on the snapshot `lsn` behind the undecided `earlier` ones.
-/// Returns for each why it was refused, if it was.
+/// Returns for each decided one why it was refused, if it was. A guard may leave the last ones undecided.
 fn send_writes(
     connection: &Connection,
     lsn: u64,
@@ -42,6 +42,7 @@ fn send_writes(
             Some(Some(error.kind))
         }
         Frame::Outcome { .. } => Some(None),
+        Frame::Undecided { error, .. } if error.kind == ErrorKind::Blocked => None,
         frame => panic!("unexpected frame {frame:?}"),
     };
     block_on(frames).unwrap().into_iter().filter_map(get_refusal).collect()
@@ -85,7 +86,15 @@ fn outbox_on_the_head_accepts_an_update_of_no_row_and_continues_after_an_error()
     // The second upload is a duplicate.
     for _ in 0..2 {
         let refusals = send_writes(&Connection::open(&volume), lsn, &[], &writes);
-        assert_eq!(refusals, [None, None, Some(ErrorKind::SqlError), None]);
+        assert_eq!(refusals, [None, None, Some(ErrorKind::SqlError)]);
+    }
+    // Only the device can tell that the last write does not depend on the failed one.
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
+    for _ in 0..2 {
+        assert_eq!(
+            send_writes(&Connection::open(&volume), lsn, &writes[..2], &writes[3..]),
+            [None]
+        );
     }
     assert_eq!(volume.read_verified(&format_visits_query(1)), 2.into());
 }

@@ -89,9 +89,13 @@ impl Replica {
         attempt.mode = WriteMode::Script;
         attempt.allows_no_change = true;
         loop {
+            let writer = self.engine.acquire_writer()?;
+            // Their refusal would block this write, although it has read nothing of them.
+            self.engine.wait_for_awaited_writes(|entry| entry.mode != WriteMode::Script)?;
             // The next checked write needs a snapshot that includes this one.
             self.engine.lock().request_sync_with_write();
-            let mut pending = self.start_write(script, &attempt)?;
+            let mut pending = self.run_attempt(script, &attempt)?;
+            drop(writer);
             on_stored();
             match pending.wait_and_remove_if_refused() {
                 // The id was supplied by the application, and has lost before.
