@@ -18,7 +18,7 @@ pub fn run_blocking<T: Send>(
     call: impl FnOnce() -> lazypage_client::Result<T> + Send,
 ) -> PyResult<T> {
     let result = py.detach(call);
-    crate::pool::refusals::log_refusals(py);
+    crate::refusals::log_refusals(py);
     result.map_err(convert_error)
 }
 

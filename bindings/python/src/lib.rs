@@ -23,6 +23,7 @@ mod feed;
 mod handle;
 mod history;
 mod pool;
+mod refusals;
 mod replica;
 mod results;
 mod source;
@@ -70,6 +71,7 @@ impl Client {
         refresh_token: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let client = client.with_timeout(parse_seconds(timeout)?);
+        let client = client.with_refusal_observer(Arc::new(refusals::record_refusal));
         let Some(callback) = refresh_token else { return Ok(Self(client)) };
         Ok(Self(client.with_token_refresher(Arc::new(move || {
             Python::attach(|py| callback.call0(py)?.extract::<String>(py))

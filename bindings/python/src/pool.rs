@@ -1,7 +1,5 @@
 //! The replicas and transports that the connections of one process share.
 
-pub mod refusals;
-
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
@@ -70,7 +68,6 @@ pub fn open_pooled_replica(
     let (pool, transport) = get_shared_parts(&config).map_err(convert_error)?;
     let client = lazypage_client::Client::new(transport, &config.token);
     let Client(client) = Client::configure(client, timeout, refresh_token)?;
-    let client = client.with_refusal_observer(Arc::new(refusals::record_refusal));
     let location = match (is_root, is_shared && !is_offline) {
         (true, _) => ReplicaLocation::Root(path),
         (false, true) => ReplicaLocation::Shared(path),
