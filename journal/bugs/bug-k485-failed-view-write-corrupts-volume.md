@@ -24,7 +24,15 @@ Assigning the new version first was rejected: the half-changed view would still 
 `is_result_of_force` now assumes that an unreadable script has a token. The other discarded errors concern caches, or the reclaiming of space.
 `list_outbox` cannot fail, so it still omits a script that it cannot read.
 
-**Cost.** Each applied write copies the map of the view's pages in memory, which has at most 2 MiB of shared pages.
+**Cost.** Each applied write copies the map of the view's pages in memory, which has at most 2 MiB of shared pages. These CPU times compare 0.4.0 with a build
+that also has the fixes of K500 and K541. They are medians and ranges of 7 alternating runs of dev builds, through Python, on an overloaded machine.
+
+| Call | Before, in µs | After, in µs |
+| --- | --- | --- |
+| A resident read of one row | 19.4 (18.1 to 28.5) | 18.2 (17.7 to 31.8) |
+| A queued UPDATE of one row, mean of 1,000 | 215 (188 to 282) | 229 (192 to 305) |
 
 **Tests.** `sync/full_disk_corrupts_next_strict_commit`, and `crates/cli/tests/client/file_faults.rs`. The latter fails each file operation of a write, replay,
 sync or resolution: alone, with the next one, and with all later ones. It then compares the handle, a reopened copy and the exported volume with plain SQLite.
+Its first version passed without the fix. Its large write alternated between an INSERT and a DELETE, and the commit that followed allocated no page. It now repeats
+each of those writes, and varies the length of every value. With the in-place write restored, it fails with `Corrupt`.

@@ -60,13 +60,16 @@ impl PageReader {
         mut missing: PageSet,
         mut on_progress: impl FnMut(u32) -> bool,
     ) -> Result<()> {
+        /// A delta whose base is unreadable is dropped with that base. A later reply has the whole page.
+        const MAX_EMPTY_REPLY_COUNT: u32 = 3;
         let engine = &self.engine;
-        let mut retry = Retry::new(engine);
+        let (mut retry, mut empty_reply_count) = (Retry::new(engine), 0);
         while !missing.is_empty() {
             let missing_count = missing.len();
             match self.prefetch_once(&mut missing, &mut retry, &mut on_progress) {
                 Ok(false) => break,
                 Ok(true) if missing.len() < missing_count => {}
+                Ok(true) if empty_reply_count < MAX_EMPTY_REPLY_COUNT => empty_reply_count += 1,
                 Ok(true) => bail!(Internal, "the server's replies lack {missing_count} pages"),
                 Err(error) => retry.recover_from(engine, error)?,
             }

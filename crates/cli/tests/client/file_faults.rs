@@ -29,8 +29,8 @@ const INCREMENT_SQL: &str = "UPDATE counter SET value = value + 1 WHERE id = 1";
 const LARGE_INSERT_SQL: &str = "
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 45)
     INSERT INTO recording SELECT n, printf('%.100000c', 'x') FROM series";
-/// Up to this index, every operation of a step fails once. Only the large writes have more, which are
-/// mostly reads and writes of single pages. A seeded sample of those fails.
+/// Up to this index, every operation of a step fails once. Of the later ones, which are mostly reads
+/// and writes of single pages, a seeded sample fails.
 const MAX_EXHAUSTIVE_INDEX: usize = 48;
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +42,8 @@ enum WriteKind {
     LongLiteral,
     /// Its parameter is staged.
     LargeParameter,
-    Large,
+    LargeInsert,
+    LargeDelete,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -105,7 +106,11 @@ impl Trial {
     }
 
     fn generate_write(&mut self, kind: WriteKind) -> (String, Option<String>) {
-        let mut generate_text = |length| format!("{:x>length$}", self.random.random::<u32>());
+        // With another length, the write allocates or frees pages.
+        let extra_length = self.random.random_range(0..10_000);
+        let mut generate_text = |min_length: usize| {
+            format!("{:x>1$}", self.random.random::<u32>(), min_length + extra_length)
+        };
         match kind {
             WriteKind::Increment | WriteKind::Edit => (INCREMENT_SQL.into(), None),
             WriteKind::LongLiteral => {
@@ -114,13 +119,21 @@ impl Trial {
             WriteKind::LargeParameter => {
                 ("UPDATE note SET body = ? WHERE id = 2".into(), Some(generate_text(20_000)))
             }
-            WriteKind::Large => {
-                let has_rows = self.model.prepare("SELECT 1 FROM recording").unwrap().exists([]);
-                let sql =
-                    if has_rows.unwrap() { "DELETE FROM recording" } else { LARGE_INSERT_SQL };
-                (sql.into(), None)
-            }
+            WriteKind::LargeInsert => (LARGE_INSERT_SQL.into(), None),
+            WriteKind::LargeDelete => ("DELETE FROM recording".into(), None),
         }
+    }
+
+    /// Commits the opposite of a large write if needed, so that each of its runs has the same operations.
+    fn prepare_write(&mut self, kind: WriteKind) {
+        let has_rows = self.model.prepare("SELECT 1 FROM recording").unwrap().exists([]).unwrap();
+        let opposite = match kind {
+            WriteKind::LargeInsert if has_rows => WriteKind::LargeDelete,
+            WriteKind::LargeDelete if !has_rows => WriteKind::LargeInsert,
+            _ => return,
+        };
+        self.run_write(opposite, WriteMode::Strict, true).unwrap();
+        self.sync_without_refusal().unwrap();
     }
 
     /// Applies the write to the model unless its error says that it is not queued.
@@ -157,6 +170,9 @@ impl Trial {
         let queued_mode = [WriteMode::Checked, WriteMode::Script][self.random.random_range(0..2)];
         let result = match step {
             Step::Execute(kind, mode) | Step::Queue(kind, mode) => {
+                self.prepare_write(kind);
+                // A queued `strict` write fails without its pages.
+                self.get_replica().download_volume(|_, _| true).unwrap();
                 self.store.start_faults(plan);
                 self.run_write(kind, mode, matches!(step, Step::Execute(..)))
             }
@@ -240,14 +256,19 @@ fn read_state(replica: &Replica) -> Result<Value> {
 }
 
 /// Fails each operation of each step: alone, together with the next one, and with all later ones.
-fn check_steps(mut steps: Vec<Step>) {
+fn check_steps(steps: Vec<Step>) {
+    check_steps_from_file("", steps);
+}
+
+/// Like [`check_steps`], for the faults that begin in the files whose name starts with `file_prefix`.
+fn check_steps_from_file(file_prefix: &'static str, mut steps: Vec<Step>) {
     let seed = std::env::var("LAZYPAGE_FIRST_SEED").map_or(1, |text| text.parse().unwrap());
     let mut trial = Trial::new(seed);
     steps.shuffle(&mut trial.random);
     for step in steps {
         trial.compared_copy_count = 0;
         for failure_count in [1, 2, usize::MAX] {
-            let mut plan = FaultPlan { first_index: 0, failure_count };
+            let mut plan = FaultPlan { file_prefix, first_index: 0, failure_count };
             loop {
                 println!("seed {seed}, {step:?}, {plan:?}");
                 if !trial.run_step(step, plan) {
@@ -284,12 +305,13 @@ fn queued_write_has_its_reported_effect() {
 
 #[test]
 fn large_checked_write_has_its_reported_effect() {
-    check_steps(vec![Step::Queue(WriteKind::Large, WriteMode::Checked)]);
+    let kinds = [WriteKind::LargeInsert, WriteKind::LargeDelete];
+    check_steps_from_file("view", kinds.map(|kind| Step::Queue(kind, WriteMode::Checked)).into());
 }
 
 #[test]
 fn large_strict_write_has_its_reported_effect() {
-    check_steps(vec![Step::Execute(WriteKind::Large, WriteMode::Strict)]);
+    check_steps_from_file("spill", vec![Step::Execute(WriteKind::LargeInsert, WriteMode::Strict)]);
 }
 
 #[test]

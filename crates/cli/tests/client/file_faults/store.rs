@@ -11,7 +11,9 @@ use lazypage_core::bail;
 /// Fails `failure_count` consecutive operations, of any files.
 #[derive(Clone, Copy, Debug)]
 pub struct FaultPlan {
-    /// The number of operations that succeed before them.
+    /// The first of them concerns a file whose name starts with this.
+    pub file_prefix: &'static str,
+    /// The number of operations of such files that succeed before it.
     pub first_index: usize,
     pub failure_count: usize,
 }
@@ -40,6 +42,9 @@ impl FaultyStore {
 
     fn count_operation(&self, operation: &str, file_name: &str) -> Result<()> {
         let Some((plan, count)) = &mut *self.faults.lock().unwrap() else { return Ok(()) };
+        if *count <= plan.first_index && !file_name.starts_with(plan.file_prefix) {
+            return Ok(());
+        }
         let index = std::mem::replace(count, *count + 1);
         if index.checked_sub(plan.first_index).is_some_and(|it| it < plan.failure_count) {
             println!("{operation} of {file_name} fails");
