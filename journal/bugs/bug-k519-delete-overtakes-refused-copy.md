@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** Counting every column that a write reads: the triggers and read tokens of ordinary edits would make all edits of a table depend on each other.
 
-**Cost.** A refused copy, or a refused UPDATE or DELETE without a primary key in its condition, also blocks changes of other rows in the columns that it reads. K686 remains.
+**Cost.** A refused copy, or a refused UPDATE or DELETE without a primary key in its condition, also blocks changes of other rows in the columns that it reads. K686 remains. A later INSERT does not depend on a `checked` write that searches its table, so a force of that write also reaches the new row (seed 3036 of the generator).
 
 **Test.** `outbox/delete_overtakes_refused_copy_of_its_rows`, `outbox/generated_dependencies`.

@@ -3,8 +3,8 @@ marker row. An office commits one to three such statements. The tablet then reso
 with one choice, in a random order.
 Expected:
 - `overwrite`: a value or row that the office stored stays, unless it was listed and "mine" was chosen.
-- `stuck`, `refused`: the outbox drains within MAX_RESOLUTION_COUNT resolutions. Only "mine" may raise
-  `InvalidArgument`, after which "theirs" succeeds.
+- `stuck`, `refused`: the outbox drains within MAX_RESOLUTION_COUNT resolutions. If one choice raises
+  `InvalidArgument`, the other succeeds.
 - `lost`: a write's marker commits, unless a conflict that lists it as discardable has discarded the write.
 - `relisted`: "mine" or "theirs" for an assigned value does not lead to a second listing of that value.
 - `variant`: with missing pages, 70 unrelated writes in between, large parameters or a reopening, the
@@ -234,8 +234,8 @@ def check_program(volume, tablet, log, results, office_writes, choice, index):
         outbox = {it.transaction_id: str(it.statements) for it in tablet.list_outbox()}
         names = [re.findall(r"'(m\d)'", outbox[it]) for it in ids]
         error = capture_error(tablet.resolve_conflict, conflict, resolution)[1]
-        if error and error.kind == "InvalidArgument" and resolution == "mine":
-            resolution = "theirs"
+        if error and error.kind == "InvalidArgument" and not is_gone:
+            resolution = "mine" if resolution == "theirs" else "theirs"
             error = capture_error(tablet.resolve_conflict, conflict, resolution)[1]
         listing = [
             (

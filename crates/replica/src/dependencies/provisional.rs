@@ -83,6 +83,10 @@ impl PossibleWrites {
 
     /// Returns whether `later` depends on them through a search or a copy, whatever their keys are.
     pub fn is_order_relevant(&self, later: &OutboxEntry) -> bool {
+        // Release 0.1.0 has stored no accesses, so every such write would depend on every earlier one.
+        if later.is_converted && later.accesses.get_inputs().is_none() {
+            return false;
+        }
         let [of_others, of_scripts] = &self.of_copying_entries;
         (later.mode == WriteMode::Script
             && later.accesses.may_search_writes_of(&self.of_accepted_entries))
