@@ -211,8 +211,18 @@ impl Client {
         })
     }
 
-    fn open_feed(&self, py: Python<'_>, volume: &str, since: u64) -> PyResult<VolumeFeed> {
-        run_blocking(py, || self.0.get_admin().open_feed(volume, since).map(VolumeFeed::new))
+    #[pyo3(signature = (volume, since, *, volume_id=None))]
+    fn open_feed(
+        &self,
+        py: Python<'_>,
+        volume: &str,
+        since: u64,
+        volume_id: Option<&str>,
+    ) -> PyResult<VolumeFeed> {
+        run_blocking(py, || {
+            let volume_id = volume_id.map(str::parse).transpose()?;
+            self.0.get_admin().resume_feed(volume, volume_id, since).map(VolumeFeed::new)
+        })
     }
 
     #[pyo3(signature = (name, *, retention=None))]

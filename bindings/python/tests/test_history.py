@@ -53,6 +53,9 @@ def test_feed_lists_rows_and_schema_changes(create_volume: Callable[[str], str])
         connection.execute("UPDATE job SET state = 'done'")
     connection.close()
     migration, update = client.open_feed(volume, since=1).read_commits()
+    assert len(client.open_feed(volume, 2, volume_id=migration.volume_id).read_commits()) == 1
+    with pytest.raises(lazypage.Error, match="lacks LSN 2"):
+        client.open_feed(volume, 2, volume_id="00000000-0000-0000-0000-000000000001")
     assert (migration.events, migration.schema_changes[0].new_name) == (["schema"], "job")
     (change,) = update.changes
     assert (change.table, change.operation, change.key) == ("job", "update", {"id": 1})

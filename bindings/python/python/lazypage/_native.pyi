@@ -100,10 +100,13 @@ class Client:
         """Commits the content of `snapshot`, and returns the new LSN. `base` must be the head."""
     def fork_volume(self, volume: str, new_volume: str, *, snapshot: int | None = None) -> int:
         """Creates `new_volume` from a snapshot, by default the head, and returns its LSN."""
-    def open_feed(self, volume: str, since: int) -> VolumeFeed:
-        """Opens the commits of `volume` after the LSN `since`."""
+    def open_feed(self, volume: str, since: int, *, volume_id: str | None = None) -> VolumeFeed:
+        """Opens the commits of `volume` after the LSN `since`, which came with `volume_id`."""
     def create_consumer(self, name: str, *, retention: timedelta | None = None) -> None:
-        """Starts a consumer at the head of all volumes. By default, it keeps 3 days unread."""
+        """Starts a consumer at the head of all volumes. By default, it keeps 3 days unread.
+
+        Without `retention`, an existing consumer keeps its own.
+        """
     def delete_consumer(self, name: str) -> None: ...
     def open_consumer(self, name: str) -> Consumer: ...
     def set_retention(self, volume: str, retention: timedelta | None) -> None:
