@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only unreported refusals became requirements of a new write.
 
-**Fix.** A new write that contains an allocated rowid of a refused or blocked write fails with `Blocked`, whether or not that refusal was reported. One with a supplied id is cancelled. A write that inserts that rowid itself is exempt.
+**Fix.** A new write that contains an allocated rowid of a refused or blocked write fails with `Blocked`, whether or not that refusal was reported. One with a supplied id is cancelled. A write that inserts that rowid itself is exempt, and so is one whose run finds another writer's row under it. Without a run, the report of a refused `strict` insert still decides.
 
 **Rejected.** Queuing it as blocked. Its run has matched no row, so "mine" would commit it without the edit.
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use lazypage_core::{
     Error, TransactionId,
     script::{
-        Script,
+        RowChangeKind, Script, Value,
         tokens::tokenize,
         write_set::{
             VOLUME_KEY, compute_pair_key, compute_part_key, compute_rowid_key, compute_stated_key,
@@ -111,20 +111,31 @@ impl ReplicaState {
     }
 
     /// Returns a refused or blocked entry whose allocated rowid `script` contains, other than those for
-    /// which `is_excluded`. No other row gets that rowid, so a report of the failure changes nothing.
+    /// which `is_excluded`. No other row is given that rowid, so a report of the failure changes nothing.
     pub(super) fn find_failed_rowid_owner(
         &self,
         script: &Script,
         is_excluded: impl Fn(TransactionId) -> bool,
     ) -> Option<&OutboxEntry> {
         let entries = &self.ledger.entries;
-        let integers = collect_stated_integers(script).into_iter();
-        let keys = sort_keys(integers.filter_map(compute_rowid_key).collect());
+        let mut integers = collect_stated_integers(script);
+        // Its run has found such a row, which another writer has inserted with an explicit rowid.
+        for change in
+            script.write_set.row_changes.iter().filter(|it| it.kind != RowChangeKind::Insert)
+        {
+            if let [(_, Value::Integer(rowid))] = &change.key[..] {
+                integers.remove(rowid);
+            }
+        }
+        let keys = sort_keys(integers.into_iter().filter_map(compute_rowid_key).collect());
+        let has_run = !script.write_set.used_keys.is_empty();
         let writers =
             keys.iter().flat_map(|key| entries.get_dependencies().iterate_writers(*key, u64::MAX));
         let has_failed = |entry: &&OutboxEntry| match &entry.state {
             EntryState::Refused { error, .. } | EntryState::Cancelling(error) => {
-                !is_rowid_collision(error) && !is_excluded(entry.get_id())
+                // The refusal of pages does not say whether their rowids are taken.
+                let may_be_taken = is_rowid_collision(error) || (entry.pages.is_some() && !has_run);
+                !may_be_taken && !is_excluded(entry.get_id())
             }
             _ => false,
         };
