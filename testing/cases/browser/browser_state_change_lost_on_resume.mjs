@@ -4,7 +4,7 @@ import { checkResult, createToken, createVolume, openTab, sleep, stopBrowser } f
 for (const delayMs of [2000, 0]) {
   for (const method of ["setOffline", "setToken"]) {
     const volume = createVolume("CREATE TABLE note(text)");
-    const tab = await openTab(volume, method === "setOffline" ? { offline: true } : { token: createToken("other-volume") });
+    const tab = await openTab(volume, method === "setOffline" ? { offline: true } : { token: createToken("other-volume", "--device", `tab-${volume}`) });
     await tab.page.evaluate(([method, value, delayMs]) => {
       const changeState = async () => {
         if (delayMs) await new Promise((resolve) => setTimeout(resolve, delayMs)).then(() => replica.getStatus());
