@@ -4,6 +4,7 @@ import random
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any
 
@@ -97,3 +98,18 @@ def test_a_later_connection_refreshes_the_token_itself(volume: str) -> None:
         second.sync()
         assert second.execute(READ_BALANCE, (0,)).fetchall() == [(100,)]
         second.close()
+
+
+def test_a_later_connection_waits_for_a_writer_for_its_own_timeout(volume: str) -> None:
+    with closing(lazypage.connect(volume, "web", timeout=3600)) as first:
+        # The second `connect` then skips its sync, which could exceed its timeout.
+        first.replica.set_offline(True)
+        with closing(lazypage.connect(volume, "web", timeout=0.1)) as second:
+            first.replica.set_offline(False)
+            first.execute(TRANSFER, (0, 1))
+            with ThreadPoolExecutor(1) as executor:
+                future = executor.submit(second.execute, TRANSFER, (2, 3))
+                try:
+                    assert isinstance(future.exception(60), lazypage.UnavailableError)
+                finally:
+                    first.rollback()

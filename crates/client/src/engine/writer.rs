@@ -74,7 +74,7 @@ impl Engine {
         self: &Arc<Self>,
         is_ready: impl Fn(&Shared) -> bool,
     ) -> Result<WriterGuard> {
-        let deadline = self.get_time().saturating_add(self.client.timeout);
+        let deadline = self.get_time().saturating_add(self.client.get_call_timeout());
         loop {
             let mut shared = self.lock_current();
             let (state, now) = (shared.writer_lock.state, self.get_time());
