@@ -21,6 +21,9 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [transaction-reruns](decisions/transaction-reruns.md): An application's function runs again with backoff, and reserves after three losses.
 - [write-cancellation](decisions/write-cancellation.md): Only the servers refuse a write; a device sends a cancellation under its id.
 - [conflict-resolution](decisions/conflict-resolution.md): A resolution reruns the failed writes on a scratch copy, and queues those recordings.
+- [superseded-assignments](decisions/superseded-assignments.md): A device's newer assignment wins over its failed older one.
+- [unkeyed-dependencies](decisions/unkeyed-dependencies.md): Which writes depend on a refused one although their keys differ.
+- [may-be-applied](decisions/may-be-applied.md): One field of every error says whether a failed write may have been applied.
 - [portable-math](decisions/portable-math.md): All builds share one math library, and the server rebuilds old indexes.
 - [erasing-deleted-values](decisions/erasing-deleted-values.md): Each commit overwrites deleted values with zeros.
 
@@ -30,6 +33,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [rowid-origins](decisions/rowid-origins.md): Each reserved rowid names the statement or trigger that it belongs to.
 - [key-lists](decisions/key-lists.md): Each commit lists its keys, so the server can tell a replaced row from an updated one.
 - [row-identity](decisions/row-identity.md): How the executor builds those lists, and how a device uses them.
+- [token-source-rows](decisions/token-source-rows.md): Each SELECT reports the rows of its read token.
 - [random-key-detection](decisions/random-key-detection.md): A second run with inverted random numbers shows which stored values are random.
 
 ## The device
@@ -136,6 +140,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [request-budget](decisions/request-budget.md): A node's budget limits the early flushes, checkpoints and sweeps that S3 bills.
 - [shared-objects](decisions/shared-objects.md): An object belongs to the shard in its name; forks share within it, and a backup owns copies.
 - [backup](decisions/backup.md): A backup copies captured states and their objects; a restore is a rebuild that reads through to it.
+- [lineage](decisions/lineage.md): A volume lists its earlier histories, so a name or an LSN is never taken for one.
 - [storage-ownership](decisions/storage-ownership.md): Numbered immutable records give each prefix one owning cluster.
 - [object-store](decisions/object-store.md): `lazypage store` keeps three copies without depending on the nodes.
 - [store-readiness](decisions/store-readiness.md): An empty store is ready only when each object is in a second failure domain.
