@@ -7,7 +7,7 @@ failed with `Io` and named no write. Wrong bytes in the same sector were repaire
 
 **Cause.** Only `Corrupt` discards the cache or cancels a write, and a failed read was always `Io`.
 
-**Fix.** `FileStore` repeats a read that fails with `EIO` (`ERROR_CRC` on Windows), and reports the third failure as `Corrupt`. The existing handling of damage
+**Fix.** `FileStore` repeats a read that fails with `EIO` (`ERROR_CRC` on Windows), for 1.3 s, and then reports `Corrupt`. The existing handling of damage
 then applies to every file. A cancelled write stays in the outbox, and can be retried if its bytes become readable.
 
 Treating every read error as damage was rejected. A locked phone or an exhausted system fails reads for a while, and that must not cancel writes or drop pinned pages.

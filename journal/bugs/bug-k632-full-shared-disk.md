@@ -23,7 +23,8 @@ None started again. Reads, syncs and the purge that would free space were unavai
 
 **Rejected.**
 
-- The report proposed to keep as much space free as the live log has. With 24 shards that is up to 12 GiB, and the start in place needs none.
+- Fixed limits alone, since a start in place needs no space. That was wrong: the flush needs as much space as the live log, so `Low` counts that too.
+  An independent test of the first fix showed a cluster that a purge could not make writable (`storage/full_disk_keeps_log_after_purge`).
 - Only the leader's own disk: two smaller followers would fill and halt the shard.
 - Any voter's disk: one full disk would stop all writes of a cluster that can continue without that node.
 - Always starting in place. A corrupt log needs the copy anyway, and the copy also moves old formats to the current one.

@@ -208,7 +208,9 @@ impl NativeFile {
 impl DeviceFile for NativeFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         /// After this many media errors, the bytes count as damaged.
-        const MAX_READ_COUNT: u32 = 3;
+        const MAX_READ_COUNT: u32 = 8;
+        /// It doubles after each error, so the reads span 1.3 s.
+        const FIRST_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(10);
         let mut read_count = 0;
         loop {
             read_count += 1;
@@ -218,6 +220,11 @@ impl DeviceFile for NativeFile {
                         let path = self.path.display();
                         bail!(Corrupt, "{path} is unreadable at offset {offset}: {cause}");
                     }
+                    #[allow(
+                        clippy::disallowed_methods,
+                        reason = "the simulation does not reach it"
+                    )]
+                    std::thread::sleep(FIRST_RETRY_DELAY * (1 << (read_count - 1)));
                 }
                 result => return self.add_path(result),
             }

@@ -38,6 +38,7 @@ pub struct ParentKey<'a> {
     table: &'a Table,
     columns: Vec<&'a Column>,
     collations: Vec<String>,
+    child: Table,
 }
 
 impl<'a> ParentKey<'a> {
@@ -50,7 +51,8 @@ impl<'a> ParentKey<'a> {
         let Some(columns) = key.parent.find_columns(table)? else { return Ok(None) };
         let target = commit.load_target(&table.name)?;
         let collations = columns.iter().map(|it| target.get_collation(&it.name).into()).collect();
-        Ok(Some(Self { key, table, columns, collations }))
+        let child = read_table(commit.replica, &key.child.table)?;
+        Ok(Some(Self { key, table, columns, collations, child }))
     }
 
     fn list_values(&self, record: &Record) -> Vec<Value> {
@@ -62,12 +64,16 @@ impl<'a> ParentKey<'a> {
     pub fn format_child_query(&self, results: &str, values: &[Value]) -> String {
         let terms = self.key.child.columns.iter().enumerate().map(|(index, name)| {
             let is_number = matches!(values[index], Value::Integer(_) | Value::Real(_));
-            let operand = match is_number && self.columns[index].has_numeric_affinity {
-                true => format!("CAST(?{} AS NUMERIC)", index + 1),
-                false => format!("?{}", index + 1),
-            };
-            let collation = quote_identifier(&self.collations[index]);
-            format!("{} = {operand} COLLATE {collation}", quote_identifier(name))
+            let is_numeric_child = (self.child.columns.iter())
+                .any(|it| it.has_numeric_affinity && it.name.eq_ignore_ascii_case(name));
+            let (name, operand) = (quote_identifier(name), format!("?{}", index + 1));
+            if is_number && self.columns[index].has_numeric_affinity && !is_numeric_child {
+                // The child's index cannot serve a numeric comparison, so only its texts get one.
+                return format!(
+                    "({name} = {operand} OR {name} >= '' AND {name} < x'' AND {name} = CAST({operand} AS NUMERIC))"
+                );
+            }
+            format!("{name} = {operand} COLLATE {}", quote_identifier(&self.collations[index]))
         });
         let (table, condition) =
             (quote_identifier(&self.key.child.table), Vec::from_iter(terms).join(" AND "));
@@ -90,7 +96,6 @@ impl<'a> ParentKey<'a> {
     /// Returns a query of the children of each key that the COMMIT has removed and stored again.
     pub fn build_child_queries(
         &self,
-        commit: &Commit,
         changes: &TreeChanges,
         deltas: &RowDeltas,
     ) -> Result<Vec<Statement>> {
@@ -108,9 +113,8 @@ impl<'a> ParentKey<'a> {
             return Ok(Vec::new());
         }
         // An index of the foreign key has these columns, so the query needs no further page.
-        let child = read_table(commit.replica, &self.key.child.table)?;
         let key_names = self.key.child.columns.iter().map(String::as_str);
-        let names = child.get_rowid_name().into_iter().chain(key_names);
+        let names = self.child.get_rowid_name().into_iter().chain(key_names);
         let results = Vec::from_iter(names.map(quote_identifier)).join(", ");
         let build_query = |parameters: Vec<Value>| {
             let query = Statement::new(self.format_child_query(&results, &parameters));

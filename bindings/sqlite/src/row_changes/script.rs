@@ -226,7 +226,7 @@ pub fn build_script(
             )?);
             guards.extend(written_rows.build_parent_guards(foreign_key, &mut leading_queries)?);
             if let Some(parent_key) = parent_key {
-                guards.extend(parent_key.build_child_queries(commit, changes, deltas)?);
+                guards.extend(parent_key.build_child_queries(changes, deltas)?);
             }
         }
     }

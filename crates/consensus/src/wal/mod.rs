@@ -140,7 +140,11 @@ impl State {
     /// Records the disk's `space`. If it is nearly full, starts a segment early to delete purged entries.
     fn handle_space(&mut self, space: DiskSpace) {
         let queued_bytes = self.queue.iter().map(|frame| frame.data.len() as u64).sum();
-        self.disk_pressure = space.compute_pressure(queued_bytes);
+        let live_bytes: usize = self.groups.values().map(GroupLog::get_entry_bytes).sum();
+        // A store on this disk must hold a copy of the live entries before the log can drop them.
+        let flushed_pressure = space.compute_pressure(queued_bytes + live_bytes as u64);
+        self.disk_pressure =
+            space.compute_pressure(queued_bytes).max(flushed_pressure.min(DiskPressure::Low));
         if self.disk_pressure == DiskPressure::None {
             return;
         }

@@ -1,0 +1,29 @@
+# K721: on full shared disks the log keeps 40% of each disk, and a purge does not restore writes
+
+Status: partly fixed: causes 2 and 3 remain
+
+**Found by** an independent test of the fix of K632. It is a remainder of that bug.
+
+**How it shows.** Three machines have equal disks of 200 MiB and one shard. Eight clients fill eight volumes at once.
+Writes are refused with 5 to 11 MiB free, while 68 to 117 MiB of log remain. After a purge of two volumes, writes were still refused 100 s later.
+Even a purge of seven did not restore them within 15 s in 2 of 4 runs. Enlarging the disks does. No acknowledged commit was lost.
+
+Nodes also still exit with `ENOSPC` on equal disks that no other program uses: one node in 3 of 5 runs with 4 or 8 shards and disks of 120 to 300 MiB,
+and two nodes in one run with one shard. They start again.
+
+**Promise.** operations.md, "Full disks": a shard refuses requests before its log fills the disks, and a purge lets writes continue.
+
+**Cause** (from the code and the servers' logs).
+
+1. The `Low` limit does not depend on the unflushed bytes. The space between it and the store's reserve is 19 MiB here, and one shard may have 32 MiB unflushed.
+   On a large disk that space is 448 MiB, and 24 shards may have 768 MiB. Large disks were not tested.
+2. Compactions and repairs continue under pressure, and use the same space. Once the store refuses layers, the flush fails, and the log is not truncated.
+   A purge frees no layer that other volumes share, since that needs a compaction.
+3. `check_reserve` does not count concurrent puts, so several layers pass it together and take the reserve.
+
+**Proposed fix.** Add the unflushed bytes of all of a node's shards to the `Low` limit. Under pressure, run only compactions that free more than they write, after the flush.
+Count running puts against the reserve. Let a checkpoint hold the tail if the flush is refused.
+
+**Case.** `storage/full_disk_keeps_log_after_purge`.
+
+**Fix.** `Low` now counts the live entries of all groups as used space. The case passed in 5 of 5 runs, without an exit. Compactions and concurrent puts can still take the reserve.
