@@ -191,6 +191,17 @@ impl<'a, 'b> Rebase<'a, 'b> {
             {
                 return Err(build_dependent_rows_error(write, false));
             }
+            if original.script.write_set.used_keys.is_empty()
+                && !(write.is_raw || write.is_converted || write.is_rewritten)
+            {
+                let refusal = error!(
+                    InvalidArgument,
+                    "write {} has no recording, so the conflict cannot list what keeping theirs would \
+                     lose: read its SQL in the outbox, and force or discard it",
+                    write.id
+                );
+                return Err(refusal.with_transaction_id(write.id));
+            }
             self.add_discarded_write(&original);
             let replacement = Replacement::Nothing { existing_keys: Vec::new() };
             return Ok(RebasedWrite { replacement, ..rebased });

@@ -12,6 +12,7 @@ mod provisional;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use graph::Requirements;
+use lazypage_core::TransactionId;
 use lazypage_core::script::{
     RowChange, RowChangeKind, Script, Value, WriteSet, write_set::VOLUME_KEY,
 };
@@ -35,6 +36,9 @@ pub(crate) struct Footprint {
     pub has_final_requirements: bool,
     /// Whether its accesses are not listed, and its SQL has a query.
     pub has_unlisted_query: bool,
+    /// The failed write that has blocked it only to keep its order with a copy. It uses none of that
+    /// write's values, so it is no part of its conflict.
+    pub order_cause: Option<TransactionId>,
 }
 
 /// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid

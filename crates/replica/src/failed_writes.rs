@@ -138,6 +138,7 @@ impl ReplicaState {
         entries.extend(refused_ids.iter().filter_map(|&id| self.find_entry(id)));
         entries.sort_unstable_by_key(|entry| entry.sequence);
         entries.dedup_by_key(|entry| entry.sequence);
+        self.remove_waiting_entries(&mut entries);
         self.describe_failed_entries(entries, refused_ids)
     }
 

@@ -64,6 +64,12 @@ impl ReplicaState {
             select_assignments(ids[0])
                 .map_or(Ok(()), |it| self.check_not_superseded(ids[0], it))?;
         }
+        let (blocked, resolved_ids) =
+            (self.collect_dependents(&ids, OutboxEntry::is_blocked), BTreeSet::from_iter(&ids));
+        let waiting = blocked.into_iter().filter(|entry| entry.footprint.order_cause.is_some());
+        let waiting_ids = Vec::from_iter(
+            waiting.map(OutboxEntry::get_id).filter(|id| !resolved_ids.contains(id)),
+        );
         self.move_entries_to_end(&ids);
         let mut discarded_rows = Vec::<InsertedRows>::new();
         for (write, replacement) in writes.iter().zip(replacements) {
@@ -98,7 +104,10 @@ impl ReplicaState {
             }
             self.replace_script(id, *script, (mode, state), keeps_mine)?;
         }
-        Ok(())
+        if !waiting_ids.is_empty() {
+            self.move_entries_to_end(&waiting_ids);
+        }
+        waiting_ids.into_iter().try_for_each(|id| self.release_entry(id, Some(&assignments)))
     }
 
     /// Discards `id`. The next sync cancels the id under which another copy of the replica would send

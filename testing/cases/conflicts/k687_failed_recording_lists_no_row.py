@@ -1,10 +1,10 @@
 """Input: without the pages of `job`, a device queues one write that gives a job a code which another job has, and
 stores a reading. The write fails in its recording. In the control, the office takes the code after the recording.
-Expected (C8): "theirs" discards the whole write, so the conflict lists the reading.
+Expected (C8): "theirs" discards the whole write, so the conflict lists the reading. Or it fails, and the write stays.
 Fault: the conflict lists no row, and "theirs" discards the reading.
 """
 
-from support import Cluster, check_result, exit_with_status
+from support import Cluster, capture_error, check_result, exit_with_status
 
 SETUP_SQL = """
     CREATE TABLE job(id INTEGER PRIMARY KEY, code TEXT UNIQUE);
@@ -22,9 +22,9 @@ for name, is_taken_first in (("control: a recorded write", False), ("a failed re
     cluster.client.execute_remote(volume, OFFICE_SQL)
     device.sync()
     [conflict] = device.list_conflicts()
-    device.resolve_conflict(conflict, "theirs")
-    device.sync()
+    _, error = capture_error(device.resolve_conflict, conflict, "theirs")
+    is_kept = bool(device.sync().conflicts) and "discard" in str(error)
     tables = [row.table for row in conflict.rows]
     rows = cluster.read_committed_rows(volume, "SELECT * FROM reading")
-    check_result(name, rows or "reading" in tables, f"listed {tables}, committed {rows}")
+    check_result(name, rows or is_kept or "reading" in tables, f"listed {tables}, committed {rows}")
 exit_with_status()

@@ -76,7 +76,10 @@ def run_round(seed):
                 re.sub(r"[0-9a-f-]{20,}|\d+", "#", str(conflict.error))[:70]
                 + str({it.cause for it in conflict.rows}),
             ] += 1
-        return call(tablet.resolve_conflict, conflict, action)[1]
+        error = call(tablet.resolve_conflict, conflict, action)[1]
+        if error and "has no recording" in str(error):
+            return call(tablet.discard_write, error.transaction_id)[1]
+        return error
 
     def edit_in_office():
         sql = f"UPDATE job SET status = 'o{next(names)}' WHERE id = {generator.choice(JOB_IDS)}"

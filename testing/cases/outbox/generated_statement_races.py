@@ -237,6 +237,10 @@ def check_program(volume, tablet, log, results, office_writes, choice, index):
         if error and error.kind == "InvalidArgument" and not is_gone:
             resolution = "mine" if resolution == "theirs" else "theirs"
             error = capture_error(tablet.resolve_conflict, conflict, resolution)[1]
+        if error and "has no recording" in str(error):
+            markers -= set(re.findall(r"'(m\d)'", outbox[error.transaction_id]))
+            tablet.discard_write(error.transaction_id)
+            continue
         listing = [
             (
                 it.table,

@@ -10,7 +10,7 @@ Expected:
 - `own_read`: a read shows the latest own value, unless that write has failed.
 - `resolve`, `stuck`: "mine" or "theirs" ends every conflict within MAX_RESOLUTION_COUNT steps. Only
   "mine" may raise `InvalidArgument` instead, after which "theirs" succeeds.
-  A conflict that lists no row gives up nothing, unless its recording has failed (K687).
+  A conflict that lists no row gives up nothing. For a write without a recording, "theirs" asks for a discard.
 - `blocked edit`: without a queued write, an edit of committed rows is never blocked.
 Fault: a violation of one of these. A violating program is minimized and printed.
 
@@ -479,6 +479,9 @@ class Run:
             self.log.append(f"{resolution} is refused: {error}")
             resolution = "theirs"
             error = self.call_online(self.tablet.resolve_conflict, conflict, resolution)[1]
+        if error and "has no recording" in str(error):
+            self.log.append(f"theirs is refused: {error}")
+            return self.discard_write(error.transaction_id)
         description = [
             (
                 row.table,
@@ -504,7 +507,7 @@ class Run:
             return
         resolutions = resolution if isinstance(resolution, list) else [resolution] * len(rows)
         if resolution == "theirs" and all(row.cause != "assigned" for row in rows):
-            if not rows and conflict.error.kind not in ("StaleSnapshot", "SqlError", "Unsupported"):
+            if not rows and conflict.error.kind != "StaleSnapshot":
                 self.log.append("the conflict has listed no row")
                 return self.replace_ids(earlier_outbox)
             for edit in self.edits:
@@ -530,6 +533,11 @@ class Run:
                         }
                     )
         self.replace_ids(earlier_outbox)
+
+    def discard_write(self, write_id):
+        self.tablet.discard_write(write_id)
+        for edit in self.edits:
+            edit["is_failed"] |= edit["id"] == write_id
 
     def run_retry(self, index, is_discard=False, is_force=False):
         outbox = self.tablet.list_outbox()

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result, error,
+    Error, ErrorKind, Result, TransactionId, error,
     script::{ReadToken, RowidSource, Script, ScriptAccesses, TableEffects},
 };
 use lazypage_executor::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
@@ -34,6 +34,28 @@ enum Purpose {
     Rebuild,
     /// Like `Rebuild`, and stores the missing expectations and successors. The view is not kept.
     Record,
+}
+
+/// The writes whose recording has failed in a session. They are cancelled only at its end, because a
+/// write that is blocked before its recording can be neither listed nor released.
+#[derive(Default)]
+pub(crate) struct FailedRecordings {
+    errors: Vec<(TransactionId, Error)>,
+    /// Of those writes, and of the later ones that cannot be recorded without them.
+    accesses: Option<ScriptAccesses>,
+}
+
+impl FailedRecordings {
+    fn add_accesses(&mut self, accesses: &ScriptAccesses) {
+        self.accesses.get_or_insert(ScriptAccesses::EMPTY).add_accesses(accesses);
+    }
+
+    /// Returns whether a write with `accesses` could reach other rows without those writes.
+    fn is_needed_by(&self, accesses: &ScriptAccesses) -> bool {
+        self.accesses.as_ref().is_some_and(|failed| {
+            accesses.may_search_writes_of(failed) || accesses.may_use_rows_stored_by(failed)
+        })
+    }
 }
 
 type Batch = Vec<(OutboxEntry, Option<Arc<Script>>)>;
@@ -184,6 +206,7 @@ impl Engine {
                 None => {}
             }
         }
+        session.cancel_failed_recordings();
         Ok(base.end_sequence)
     }
 
@@ -262,6 +285,7 @@ impl Engine {
                 }
                 batch = load_batch(&shared.state, view, end_sequence)?;
             }
+            session.cancel_failed_recordings();
             if purpose != Purpose::Record {
                 session.cache_view();
             }
@@ -509,6 +533,17 @@ impl Session {
             return self.replay_prelude_write(&script).map(|()| true);
         }
         self.complete_accesses(entry, &script);
+        let get_accesses = || {
+            let shared = engine.lock();
+            shared.state.find_entry(id).unwrap_or(entry).accesses.clone()
+        };
+        if entry.needs_keys()
+            && !self.failed_recordings.errors.is_empty()
+            && self.failed_recordings.is_needed_by(&get_accesses())
+        {
+            self.failed_recordings.add_accesses(&get_accesses());
+            return Ok(false);
+        }
         let result = match entry.needs_recording() {
             true => self.run_script(
                 &script,
@@ -538,13 +573,25 @@ impl Session {
                 }
                 if entry.needs_recording() {
                     engine.lock().state.mark_failed_locally(id);
-                    engine.update(|shared| shared.state.cancel_entry(id, error));
+                    // A write whose caller gets this error blocks no other.
+                    if engine.lock().state.is_claimed(id) {
+                        engine.update(|shared| shared.state.cancel_entry(id, error));
+                    } else {
+                        self.failed_recordings.add_accesses(&get_accesses());
+                        self.failed_recordings.errors.push((id, error));
+                    }
                 } else if error.kind != ErrorKind::LimitExceeded {
                     engine.lock().state.mark_failed_locally(id);
                 }
                 Ok(false)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    fn cancel_failed_recordings(&mut self) {
+        for (id, error) in std::mem::take(&mut self.failed_recordings).errors {
+            self.get_reader().engine.update(|shared| shared.state.cancel_entry(id, error));
         }
     }
 
@@ -635,7 +682,7 @@ impl Session {
 
 /// Returns whether every run of a write on this view ends with `error`. That includes SQLite's own
 /// `Corrupt`: the pages have matched their checksums, so the snapshot itself is inconsistent.
-fn is_failure_of_write(error: &lazypage_core::Error) -> bool {
+fn is_failure_of_write(error: &Error) -> bool {
     is_terminal_error(error)
         || (error.kind == ErrorKind::Corrupt
             && error.sqlite_code.is_some()

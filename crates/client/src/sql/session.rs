@@ -14,6 +14,7 @@ use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
 use parking_lot::Mutex;
 
 use super::ConnectionSettings;
+use super::replay::FailedRecordings;
 use crate::{
     Replica,
     engine::Engine,
@@ -119,6 +120,7 @@ pub(super) struct Session {
     is_reusable: bool,
     /// Whether the replay of a write has exceeded its limits.
     pub has_exceeded_limits: bool,
+    pub failed_recordings: FailedRecordings,
 }
 
 impl Session {
@@ -159,7 +161,12 @@ impl Session {
         let has_unknown_pages = view.progress.is_partial;
         *connection.get_partial_state() = PartialState { has_unknown_pages, ..Default::default() };
         connection.get_source_mut().reader = Some(PageReader::new(engine.clone(), view, may_fetch));
-        Ok(Self { connection: Some(connection), is_reusable: true, has_exceeded_limits: false })
+        Ok(Self {
+            connection: Some(connection),
+            is_reusable: true,
+            has_exceeded_limits: false,
+            failed_recordings: FailedRecordings::default(),
+        })
     }
 
     /// Adds functions and collations, also during a transaction.

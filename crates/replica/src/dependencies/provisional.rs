@@ -18,6 +18,7 @@ use lazypage_core::{
     script::{ScriptAccesses, write_set::VOLUME_KEY},
 };
 
+use super::Footprint;
 use crate::{OutboxEntry, ReplicaState, WriteMode, ledger::Change};
 
 impl OutboxEntry {
@@ -45,6 +46,16 @@ pub(crate) struct PossibleWrites {
     of_accepted_entries: ScriptAccesses,
     /// Of those among them that copy rows, without and with `script` mode.
     of_copying_entries: [ScriptAccesses; 2],
+    ignores_copies: bool,
+}
+
+/// The result of a search, by sequence.
+#[derive(Default)]
+struct Dependents {
+    /// Those that no requirement connects to the failed write yet.
+    unconnected: BTreeSet<u64>,
+    /// All of them, and the failed write itself.
+    all: BTreeSet<u64>,
 }
 
 impl PossibleWrites {
@@ -55,6 +66,7 @@ impl PossibleWrites {
             of_keyless_entries: ScriptAccesses::EMPTY,
             of_accepted_entries: ScriptAccesses::EMPTY,
             of_copying_entries: [ScriptAccesses::EMPTY; 2],
+            ignores_copies: false,
         };
         writes.add_entry(entry, is_claimed);
         writes
@@ -90,9 +102,10 @@ impl PossibleWrites {
         let [of_others, of_scripts] = &self.of_copying_entries;
         (later.mode == WriteMode::Script
             && later.accesses.may_search_writes_of(&self.of_accepted_entries))
-            || later.accesses.may_change_inputs_of(of_others, false)
-            // A released script would also copy, change or delete the new rows, without a comparison.
-            || later.accesses.may_change_inputs_of(of_scripts, true)
+            || (!self.ignores_copies
+                && (later.accesses.may_change_inputs_of(of_others, false)
+                    // A released script would also reach the new rows, without a comparison.
+                    || later.accesses.may_change_inputs_of(of_scripts, true)))
     }
 
     /// Returns whether `later` may depend on them in a way that the keys do not show.
@@ -143,26 +156,31 @@ impl ReplicaState {
         unreadable
     }
 
-    /// Returns the keys of the literals and parameters of `entry`, unless its script cannot be read.
+    /// Returns the keys of the values that `entry` stores, or without a run those of its literals and
+    /// parameters. Returns `None` if its script cannot be read.
     fn list_stated_values(&self, entry: &OutboxEntry) -> Option<BTreeSet<u64>> {
-        let keys = self.load_script_skeleton(entry).ok()?.unwrap_or_default().list_named_keys();
+        let script = self.load_script_skeleton(entry).ok()?.unwrap_or_default();
+        let (_, keys) = Footprint::from_script(&script, entry.is_recorded);
         Some(keys.into_iter().filter(|key| *key != VOLUME_KEY).collect())
     }
 
-    /// Returns the sequences of the queued entries that do not require the queued entry `id`, but may
-    /// depend on it or on one of its dependents.
+    /// Returns the queued entries that may depend on the queued entry `id`, transitively.
     fn find_provisional_dependents(
         &mut self,
         id: TransactionId,
         purpose: SearchPurpose,
-    ) -> BTreeSet<u64> {
+        ignores_copies: bool,
+    ) -> Dependents {
         let unreadable = self.refresh_requirements();
         let (index, mut dependents) = (self.ledger.entries.get_index(), BTreeSet::new());
         let last_sequence = index.provisional.last().max(index.with_unkeyed_dependencies.last());
         let is_cause = |it: &&OutboxEntry| it.is_queued() && Some(&it.sequence) <= last_sequence;
-        let Some(cause) = self.find_entry(id).filter(is_cause) else { return dependents };
+        let Some(cause) = self.find_entry(id).filter(is_cause) else {
+            return Dependents::default();
+        };
         let (mut causes, mut has_accepted_cause) = (BTreeSet::new(), false);
         let mut writes = PossibleWrites::from_entry(cause, self.is_claimed(id));
+        writes.ignores_copies = ignores_copies;
         // The values among which the keys of the causes without a run are. `None` stands for all.
         let mut possible_keys = Some(BTreeSet::new());
         let entries = self.iterate_live_entries_after(cause.sequence - 1);
@@ -202,12 +220,12 @@ impl ReplicaState {
                     });
             }
         }
-        dependents
+        Dependents { unconnected: dependents, all: causes }
     }
 
     /// Returns whether runs on the device could show further entries to depend on `id`.
     pub(crate) fn has_provisional_dependents(&mut self, id: TransactionId) -> bool {
-        !self.find_provisional_dependents(id, SearchPurpose::Deferral).is_empty()
+        !self.find_provisional_dependents(id, SearchPurpose::Deferral, false).unconnected.is_empty()
     }
 
     /// Precedes the end of the queued entry `id`: every write that may depend on it now requires it.
@@ -217,10 +235,40 @@ impl ReplicaState {
         is_discard: bool,
     ) {
         let purpose = if is_discard { SearchPurpose::Discard } else { SearchPurpose::Failure };
-        let dependents = self.find_provisional_dependents(id, purpose);
-        if !dependents.is_empty() {
-            self.require_in_later_entries(id, |entry| dependents.contains(&entry.sequence));
+        let dependents = self.find_provisional_dependents(id, purpose, false);
+        if dependents.unconnected.is_empty() {
+            return;
         }
+        let users = self.find_provisional_dependents(id, purpose, true);
+        self.require_in_later_entries(id, |entry| dependents.unconnected.contains(&entry.sequence));
+        for &sequence in dependents.all.difference(&users.all) {
+            let mut entry = self.ledger.entries.get_entry(sequence).clone();
+            entry.footprint.order_cause = Some(id);
+            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        }
+    }
+
+    /// Removes from the ascending `entries` of some conflicts those that only wait for their order, and
+    /// on which none of the others depends.
+    pub(crate) fn remove_waiting_entries(&self, entries: &mut Vec<&OutboxEntry>) {
+        let mut waiting = BTreeSet::new();
+        for entry in entries.iter().filter(|entry| entry.footprint.order_cause.is_some()) {
+            let mut failed = self.iterate_requirements(entry).filter(|it| !it.is_live()).peekable();
+            let is_order_cause = |required: &OutboxEntry| {
+                waiting.contains(&required.sequence)
+                    || (Some(required.get_id()) == entry.footprint.order_cause
+                        && required.get_error().is_some())
+            };
+            if entry.is_blocked() && failed.peek().is_some() && failed.all(is_order_cause) {
+                waiting.insert(entry.sequence);
+            }
+        }
+        for entry in entries.iter().rev() {
+            if !waiting.contains(&entry.sequence) {
+                entry.requirements.iterate_sequences().for_each(|it| _ = waiting.remove(&it));
+            }
+        }
+        entries.retain(|entry| !waiting.contains(&entry.sequence));
     }
 
     /// Records that the write `id` fails on the view of the device, so that it gets no keys.

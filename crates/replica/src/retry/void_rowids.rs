@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::{
     Error, Result, TransactionId, error,
     script::{
-        RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize, write_set::VOLUME_KEY,
+        RowChange, RowChangeKind, Script, Statement, Value,
+        tokens::tokenize,
+        write_set::{VOLUME_KEY, compute_rowid_key, compute_stated_key},
     },
 };
 use serde::{Deserialize, Serialize};
@@ -161,6 +163,20 @@ impl InsertedRows {
         let written_keys = script.write_set.written_keys.iter().copied();
         let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
         keys.remove(&VOLUME_KEY);
+        // An equal number is too common to show a reference, unless it is a row's whole primary key.
+        let (mut numbers, mut primary_keys) = (BTreeSet::new(), BTreeSet::new());
+        for change in &script.write_set.row_changes {
+            let values = change.columns.iter().map(|cell| &cell.2);
+            numbers.extend(values.chain(change.key.iter().map(|it| &it.1)).filter_map(|value| {
+                let Value::Integer(integer) = value else { return None };
+                compute_stated_key(value).filter(|_| compute_rowid_key(*integer).is_none())
+            }));
+            if let [(name, old)] = &change.key[..] {
+                let new = change.columns.iter().find(|cell| cell.0 == *name).map(|cell| &cell.2);
+                primary_keys.extend(new.into_iter().chain([old]).filter_map(compute_stated_key));
+            }
+        }
+        numbers.difference(&primary_keys).for_each(|key| _ = keys.remove(key));
         let mut native_rowids = BTreeMap::<_, BTreeSet<_>>::new();
         for change in script.write_set.iterate_changes() {
             if let Some(rowid) = find_native_rowid(script, change) {
