@@ -53,8 +53,11 @@ class CommitReadTest(OfflineTest):
         return connection
 
     def list_rows(self, connection: sqlite3.Connection) -> Any:
+        """Returns the rows that differ. Beside a changed read, `theirs` discards listed changes."""
         (conflict,) = call_function(connection, "conflicts")
-        return conflict["rows"]
+        causes = {row["cause"] for row in conflict["rows"]}
+        self.assertNotEqual(causes, {"read"}, "the conflict lists no discardable row")
+        return [row for row in conflict["rows"] if row["cause"] != "discardable"]
 
     def keep_current_values(self, connection: sqlite3.Connection) -> None:
         """Resolves a conflict with a row that the COMMIT may have assigned. `mine` is refused."""

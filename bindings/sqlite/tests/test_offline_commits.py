@@ -277,10 +277,10 @@ class OfflineCommitTest(OfflineTest):
             for method in ["retry", "resolve", "resolve", "force"]:
                 (conflict,) = call_function(connection, "conflicts")
                 if method == "resolve":
-                    call_function(connection, "resolve", conflict["token"], "mine")
-                else:
-                    write_id = conflict["transaction_id"]
-                    call_function(connection, "retry", write_id, method == "force")
+                    with self.assertRaisesRegex(sqlite3.Error, "InvalidArgument.*cannot run"):
+                        call_function(connection, "resolve", conflict["token"], "mine")
+                    continue
+                call_function(connection, "retry", conflict["transaction_id"], method == "force")
                 refused = call_function(connection, "sync")["conflicts"]
                 self.assertEqual([it["error"] for it in refused], ["Conflict"], method)
             self.assertEqual(self.volume.run_sql("PRAGMA foreign_key_check")["rows"], [])

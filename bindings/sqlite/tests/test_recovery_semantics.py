@@ -161,4 +161,4 @@ class RecoverySemanticsTest(OfflineTest):
             )
             self.overtake_commits(connection, "INSERT INTO customer (name) VALUES ('Öberg')")
             (conflict,) = self.recover_commits(connection)
-            self.assertEqual({row["cause"] for row in conflict["rows"]}, {"read"})
+            self.assertEqual({row["cause"] for row in conflict["rows"]}, {"read", "discardable"})
