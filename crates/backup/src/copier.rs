@@ -81,15 +81,15 @@ impl Copier {
             repository,
             progress,
         };
-        copier.compare_clocks().await.map(|()| copier)
+        copier.compare_clocks().await.map(|_| copier)
     }
 
-    /// Measures how far this machine's clock is ahead of a node's.
-    pub async fn compare_clocks(&self) -> Result<()> {
+    /// Measures how far this machine's clock is ahead of a node's. Returns the later of both times.
+    pub async fn compare_clocks(&self) -> Result<u64> {
         let (cluster, own_ms) = (self.cluster.clone(), read_time_ms());
         let node_ms = run_blocking(move || cluster.read_node_time_ms()).await?;
         self.clock_lead_ms.store(own_ms.saturating_sub(node_ms.unwrap_or(own_ms)), Relaxed);
-        Ok(())
+        Ok(own_ms.max(node_ms.unwrap_or_default()))
     }
 
     /// Returns the earlier of this machine's Unix time and the node's. So one clock that is ahead neither

@@ -370,7 +370,9 @@ impl Runner {
         self.revocations = Some((revoked_devices, revocations.clone()));
         // A listed object may come from a process that was killed before its fsync.
         repository.sync_prefixes(prefixes).await?;
-        copier.compare_clocks().await?;
+        /// A change that is dated this far after both clocks had a wrong one, and dates no point.
+        const MAX_CLOCK_LEAD_MS: u64 = 60 * 60 * 1000;
+        let max_time_ms = copier.compare_clocks().await?.saturating_add(MAX_CLOCK_LEAD_MS);
         let now_ms = copier.read_earlier_time_ms();
         // The clock may have jumped ahead before a capture.
         self.shards.iter_mut().for_each(|it| it.entry.time_ms = it.entry.time_ms.min(now_ms));
@@ -378,7 +380,10 @@ impl Runner {
         let point = RestorePoint {
             sequence,
             cluster: self.cluster,
-            created_at_ms: summaries.map(|it| it.last_command_time_ms).fold(now_ms, u64::max),
+            created_at_ms: summaries
+                .flat_map(|it| it.change_times_ms.iter().copied())
+                .filter(|time_ms| *time_ms <= max_time_ms)
+                .fold(now_ms, u64::max),
             shards: self.shards.iter().map(|shard| shard.entry.clone()).collect(),
             revocations,
             is_discontinuous,

@@ -27,8 +27,8 @@ pub struct CaptureSummary {
     pub volume_count: u64,
     /// The volume that was purged last.
     pub last_purged_id: Option<VolumeId>,
-    /// The Unix time of its last command, on the clock of that command's leader.
-    pub last_command_time_ms: u64,
+    /// The Unix times of its last command and of each volume's last commit, on their leaders' clocks.
+    pub change_times_ms: Vec<u64>,
     /// The digest of the captured state that the shard has restored, if any.
     pub restored_state: Option<Digest>,
 }
@@ -42,7 +42,9 @@ impl CaptureSummary {
             watermark: header.watermark,
             volume_count: volumes.iter().filter(|volume| volume.is_named()).count() as u64,
             last_purged_id: header.iter_purged_ids().last(),
-            last_command_time_ms: header.time.wall_ms,
+            change_times_ms: (volumes.iter().map(|volume| volume.last_commit_time_ms))
+                .chain([header.time.wall_ms])
+                .collect(),
             restored_state: header.restored_state,
         })
     }
