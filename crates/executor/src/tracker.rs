@@ -107,10 +107,9 @@ impl ChangeTracker {
             rowids,
             keys: lists_keys.then(KeyRecorder::default),
             effects: EffectTracker::new(script, options),
-            recorder: options
-                .mode
-                .is_recording()
-                .then(|| WriteSetRecorder::new(&script.parameters)),
+            recorder: options.mode.is_recording().then(|| {
+                WriteSetRecorder::new(&script.parameters, options.mode == RunMode::RecordScript)
+            }),
             version1: Version1Comparison::from_script(script)
                 .filter(|_| options.mode != RunMode::Plain),
             permissions: options.table_permissions.clone(),

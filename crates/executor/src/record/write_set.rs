@@ -92,6 +92,10 @@ pub struct WriteSetRecorder {
     part_keys: Vec<u64>,
     /// The table and name of each column that the current statement's own text reads in rows that it updates.
     read_columns: Vec<(String, String)>,
+    /// Whether the write has no expectations, so that only its keys notice a changed input.
+    is_unchecked: bool,
+    /// If so: like `read_columns`, with the reads of triggers.
+    all_read_columns: Vec<(String, String)>,
     /// By table key.
     change_counts: HashMap<u64, usize>,
     /// Of each table that a statement reads or writes.
@@ -104,8 +108,8 @@ pub struct WriteSetRecorder {
 
 impl WriteSetRecorder {
     /// `parameters` are those of the whole script.
-    pub fn new(parameters: &[(String, Value)]) -> Self {
-        let mut recorder = Self::default();
+    pub fn new(parameters: &[(String, Value)], is_unchecked: bool) -> Self {
+        let mut recorder = Self { is_unchecked, ..Self::default() };
         recorder.row_changes.add_parameters(parameters.iter().map(|(_, value)| value));
         recorder
     }
@@ -118,6 +122,12 @@ impl WriteSetRecorder {
                 && tokenize(sql).any(|it| unquote_token(it.text).eq_ignore_ascii_case(column))
         };
         self.read_columns = accesses.read_columns.iter().filter(is_own_read).cloned().collect();
+        if self.is_unchecked {
+            let columns = accesses.read_columns.iter();
+            let updated =
+                columns.filter(|(table, _)| accesses.assigned_columns.contains_key(table));
+            self.all_read_columns = updated.cloned().collect();
+        }
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
         self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
         let renamed_table = (accesses.altered_table.as_ref())
@@ -189,6 +199,14 @@ impl WriteSetRecorder {
         let is_same_row = old_key == new_key;
         if !is_same_row {
             self.written_keys.extend(old_key.into_iter().chain(new_key));
+        }
+        for (_, name) in self.all_read_columns.iter().filter(|(name, _)| *name == table.name) {
+            let is_rowid = ["", "ROWID", table.get_rowid_label()].contains(&name.as_str());
+            // A generated column can have any stored one as its input.
+            let is_generated = !is_rowid && table.columns.iter().all(|column| column.name != *name);
+            let inputs = table.columns.iter().filter(|column| is_generated || column.name == *name);
+            self.used_keys
+                .extend(inputs.filter_map(|it| Some(compute_cell_key(old_key?, &it.name))));
         }
         for (index, column) in table.columns.iter().enumerate() {
             // After `SET a = b`, an assignment of `b` must neither be missing nor come first.

@@ -86,6 +86,10 @@ fn forced_retry_leaves_dependent_entries_cancelled() {
     let mut driver = create_driver(&MemoryStore::default());
     refuse_entry(&mut driver.device.state, create_id(1));
     let id = driver.device.state.retry_entry(create_id(1), true).unwrap();
+    // Beside a failed write, the device first runs a script to learn which cells it assigns.
+    assert!(driver.poll_call().is_none());
+    assert!(matches!(driver.device.poll_task(), Some(lazypage_replica::Task::RecordWrites)));
+    driver.device.handle_writes_recorded(Ok(()));
     assert_eq!(driver.list_next_cancellations(), [None, None, Some(ErrorKind::Blocked)]);
     assert_eq!(driver.device.state.find_entry(id).unwrap().mode, WriteMode::Script);
 }
