@@ -229,6 +229,42 @@ export const SCENARIOS = {
     expect((await replicas[0].query("SELECT DISTINCT hours FROM job")).rows, [[4]]);
   },
 
+  async "kysely-migrator-on-older-snapshot"(replicas, expect) {
+    const migrations = {};
+    const runMigrator = (replica) => new Migrator({ db: kysely(replica), provider: { getMigrations: async () => migrations } }).migrateToLatest();
+    for (const replica of replicas) await runMigrator(replica);
+    let callCount = 0;
+    migrations[0] = { up: async () => (callCount += 1) };
+    // Without the sync under a reservation, the second replica would call `up` too.
+    for (const replica of replicas) expect([(await runMigrator(replica)).error?.message, callCount], [undefined, 1]);
+  },
+
+  async "kysely-slow-migrator"(replicas, expect) {
+    const migrations = {};
+    const runMigrator = (replica, disableTransactions, mode) =>
+      new Migrator({ db: kysely(replica, { mode }), provider: { getMigrations: async () => migrations }, disableTransactions }).migrateToLatest();
+    for (const [index, disableTransactions] of [false, true].entries()) {
+      let otherRun;
+      const up = async (migration) => {
+        await kyselySql`UPDATE job SET hours = hours + 1`.execute(migration);
+        // The second migrator commits when the reservation of the first has expired.
+        if (!otherRun) await (otherRun = runMigrator(replicas[1], disableTransactions));
+      };
+      migrations[index] = { up };
+      const outcomes = [await runMigrator(replicas[0], disableTransactions), await otherRun];
+      expect(outcomes.map(({ error, results }) => [error?.message, results?.length]), [[undefined, 0], [undefined, 1]]);
+    }
+    // The statements before a VACUUM have committed, so this migration must not run again.
+    const up = async (migration) => {
+      for (const statement of ["UPDATE job SET hours = hours + 1", "VACUUM", "UPDATE job SET status = 'migrated'"]) await kyselySql.raw(statement).execute(migration);
+      await replicas[1].execute("UPDATE job SET status = 'cancelled'", [], { mode: "script" });
+    };
+    migrations[2] = { up };
+    expect((await runMigrator(replicas[0], true, "strict")).error?.kind, "Conflict");
+    await replicas[0].sync();
+    expect((await replicas[0].query("SELECT DISTINCT hours, status FROM job")).rows, [[3, "cancelled"]]);
+  },
+
   async "unknown-result"([replica], expect) {
     await replica.sync();
     await replica.setOffline(true);

@@ -1,12 +1,15 @@
-// Which single writes of an ORM may run again, and Drizzle's migrator on several instances.
+// Which single writes of an ORM may run again, and the migrators on several instances.
 
 import assert from "node:assert/strict";
 import { mkdirSync, writeFileSync } from "node:fs";
 import test from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { migrate } from "drizzle-orm/sqlite-proxy/migrator";
+import { Migrator, sql as kyselySql } from "kysely";
 import { drizzle } from "lazypage/drizzle";
+import { kysely } from "lazypage/kysely";
 import { analyzeRepeatableWrite } from "../../browser/js/integrations/repeatable-writes.js";
-import { createVolume, openTestReplica, runSql } from "./support.js";
+import { Proxy, createVolume, openTestReplica, runSql } from "./support.js";
 
 const RELATIVE_ASSIGNMENTS = ['"a" = "t"."a" + ?', "a = a - 1", "[a] = (a + :step)", "`a` = a || 'x, b = 1'", "a = a + (1 + 2)", "a = a + -1", 'a = a + excluded."a"', "a = a + 1.5"];
 const ABSOLUTE_ASSIGNMENTS = [
@@ -56,3 +59,27 @@ for (const mode of [undefined, "strict", "checked", "script"]) {
     assert.deepEqual(runSql(volume, "SELECT digits, (SELECT count(*) FROM __drizzle_migrations) FROM history"), [["123456789", 9]]);
   });
 }
+
+test("Kysely's migrator waits for a renewed reservation beyond its timeout, but not for absent servers", async (context) => {
+  createVolume("renewed-migration", "CREATE TABLE counter (value); INSERT INTO counter VALUES (0)");
+  const [proxy, timeoutMs] = [await Proxy.start(context), 5000];
+  const replica = await openTestReplica(context, "renewed-migration");
+  const waitingReplica = await openTestReplica(context, "renewed-migration", { configFile: proxy.configFile, timeoutMs });
+  const migrations = {};
+  const runMigrator = (source) => new Migrator({ db: kysely(source), provider: { getMigrations: async () => migrations } }).migrateToLatest();
+  for (const source of [replica, waitingReplica]) assert.deepEqual(await runMigrator(source), { results: [] });
+  let waitingRun;
+  const up = async (migration) => {
+    await kyselySql`UPDATE counter SET value = value + 1`.execute(migration);
+    if (waitingRun) return;
+    waitingRun = runMigrator(waitingReplica);
+    for (const endTime = performance.now() + timeoutMs + 1000; performance.now() < endTime; await setTimeout(100)) await kyselySql`SELECT 1`.execute(migration);
+  };
+  migrations[0] = { up };
+  const outcomes = [await runMigrator(replica), await waitingRun];
+  assert.deepEqual(outcomes.map(({ error }) => error?.message), [undefined, undefined]);
+  assert.deepEqual([outcomes.flatMap(({ results }) => results).length, runSql("renewed-migration", "SELECT value FROM counter")], [1, [[1]]]);
+  proxy.stall();
+  assert.equal((await runMigrator(waitingReplica)).error?.kind, "Unavailable");
+  proxy.resume();
+});

@@ -3,7 +3,7 @@ import type { Edit, OrmOptions, Replica } from "../index.js";
 
 /**
  * Returns a Kysely instance on a replica, or on an edit, whose writes conflict if its reads have changed.
- * The callback of its `transaction().execute` runs again if another commit has come first.
+ * The callback of its `transaction().execute`, and a migration, runs again if another commit has come first.
  */
 export function kysely<Database>(source: Replica | Edit, config?: Omit<KyselyConfig, "dialect"> & OrmOptions): Kysely<Database>;
 

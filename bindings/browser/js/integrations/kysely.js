@@ -2,12 +2,13 @@
 
 import { CompiledQuery, Kysely, SqliteAdapter, SqliteIntrospector, SqliteQueryCompiler } from "kysely";
 import { LazypageError } from "../encoding.js";
-import { RESERVE } from "../internal.js";
+import { RESERVE, SYNC_WITHOUT_REPORT } from "../internal.js";
 import { DEFAULT_MODE, runStatement } from "./statements.js";
 
 const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 /** The adapter sends these through the `Migrator`'s connection, to which it has no other access. */
 const [LOCK_SQL, UNLOCK_SQL] = ["-- lazypage: acquire the migration lock", "-- lazypage: release the migration lock"];
+const MAX_MIGRATOR_ATTEMPT_COUNT = 10;
 
 /** Any number of connections run at once. A transaction changes only the `target` of its own. */
 class Connection {
@@ -18,10 +19,18 @@ class Connection {
   #isMigrating = false;
   /** Whether that transaction is open although Kysely has begun none, as with `disableTransactions`. */
   #hasImplicitTransaction = false;
+  /** Whether another commit has come before that of a transaction under the migration lock. */
+  #hasMigrationConflict = false;
+  /** False after a commit, and after a preemption, whose cause may be the migration's own write outside this connection. */
+  #isRepeatable = true;
 
   constructor(source, options) {
     this.source = this.target = source;
     this.options = options;
+  }
+
+  get mayRepeatMigration() {
+    return this.#hasMigrationConflict && this.#isRepeatable;
   }
 
   async executeQuery({ sql, parameters }) {
@@ -36,7 +45,10 @@ class Connection {
       await this.beginTransaction();
       this.#hasImplicitTransaction = true;
     }
-    const { columns, rows, changedRowCount, lastInsertRowid } = await runStatement(this.target, sql, parameters, this.options);
+    const { columns, rows, changedRowCount, lastInsertRowid } = await runStatement(this.target, sql, parameters, this.options).catch((error) => {
+      if (error.kind === "StaleSnapshot") this.#isRepeatable = false;
+      throw error;
+    });
     return {
       rows: rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]]))),
       numAffectedRows: changedRowCount === undefined ? undefined : BigInt(changedRowCount),
@@ -58,14 +70,27 @@ class Connection {
   beginTransaction() {
     if (this.#hasImplicitTransaction) return this.target.execute("BEGIN");
     return new Promise((resolveBegin, rejectBegin) => {
+      const isMigration = this.#isMigrating;
       let hasRun = false;
       const runAttempt = (transaction) => {
+        this.#hasMigrationConflict = hasRun && isMigration;
         if (hasRun) throw new LazypageError({ error: "Conflict", message: "another commit has come first; run the transaction again" });
         [hasRun, this.target] = [true, transaction];
         resolveBegin(undefined);
         return new Promise((resolve, reject) => (this.#callbackEnd = { resolve, reject }));
       };
-      this.#outcome = this.source.transaction(runAttempt, { mode: this.options.mode, [RESERVE]: this.#isMigrating }).finally(() => (this.target = this.source));
+      const runTransaction = async () => {
+        for (;;) {
+          try {
+            return await this.source.transaction(runAttempt, { mode: this.options.mode, [RESERVE]: isMigration });
+          } catch (error) {
+            if (!isMigration || hasRun || error.kind !== "Unavailable" || !this.source[SYNC_WITHOUT_REPORT]) throw error;
+            // Another migrator may renew its reservation for longer than the timeout. That delays no sync, so this fails only without the servers.
+            await this.source[SYNC_WITHOUT_REPORT]();
+          }
+        }
+      };
+      this.#outcome = runTransaction().finally(() => (this.target = this.source));
       this.#outcome.catch(rejectBegin);
     });
   }
@@ -74,6 +99,7 @@ class Connection {
     if (this.#hasImplicitTransaction) return this.target.execute("COMMIT");
     this.#callbackEnd.resolve();
     await this.#outcome;
+    this.#isRepeatable = false;
   }
 
   async rollbackTransaction() {
@@ -105,6 +131,25 @@ const createAdapter = () =>
     releaseMigrationLock: { value: (database) => database.executeQuery(CompiledQuery.raw(UNLOCK_SQL)) },
   });
 
+/**
+ * Runs `callback` on a connection of `builder`. If that is the `Migrator`'s callback, and its reservation has expired so that
+ * another commit has come first, it runs again. It then skips the migrations that another instance has applied.
+ */
+async function runOnConnection(builder, callback, options) {
+  for (let attemptCount = 1; ; attemptCount += 1) {
+    /** @type {any} */
+    let connection;
+    try {
+      return await builder.execute(async (database) => {
+        connection = await database.getExecutor().provideConnection(async (provided) => provided);
+        return callback(database);
+      }, options);
+    } catch (error) {
+      if (!connection?.mayRepeatMigration || attemptCount === MAX_MIGRATOR_ATTEMPT_COUNT) throw error;
+    }
+  }
+}
+
 export class LazypageDialect {
   constructor(source, { mode = DEFAULT_MODE, retry = undefined } = {}) {
     this.createDriver = () => createDriver(source, { mode, retry });
@@ -127,5 +172,8 @@ export function kysely(source, { mode = DEFAULT_MODE, retry = undefined, ...conf
     setAccessMode: () => builder,
     execute: (callback) => source.transaction((transaction) => runAttempt(transaction, callback), { mode }),
   };
-  return Object.assign(createDatabase(source), { transaction: () => builder });
+  const database = createDatabase(source);
+  const connectionBuilder = database.connection();
+  const repeatingBuilder = { execute: (callback, options) => runOnConnection(connectionBuilder, callback, options) };
+  return Object.assign(database, { transaction: () => builder, connection: () => repeatingBuilder });
 }
