@@ -90,3 +90,5 @@ changed nothing on a later snapshot. In seed 146, `mine` for a key that both dev
   `has_no_remaining_change` allows that, but a server's recording lists no rows. The exemption takes the table and key from the SQL of the generated upsert.
 - `is_assigned_earlier`: a resolved write deleted a value that its own device had assigned one write earlier. Another device had just stored the same value, so the checker
   took it for theirs. The exemption needs the exact UPDATE of that cell and value, in a successful write of the same resolution.
+
+Both have unit tests with near misses, which differ from the accepted record in one field. [checker-exemptions.md](checker-exemptions.md) has the later exemptions.

@@ -33,6 +33,7 @@ from common import (
     encode_tables,
 )
 from history_checker import find_feed_violations, find_time_violations
+from retry_checker import SUPERSEDED_RETRY_PATTERN, find_retry_violations
 from watch_checker import find_watch_violations
 
 # By event type, the violation if its tables or rows differ from the model.
@@ -137,7 +138,10 @@ class VolumeChecker:
         self.check_own_writes()
         self.check_access()
         self.check_listings()
-        for violation in find_watch_violations(self.events_by_type["read"]):
+        for violation in itertools.chain(
+            find_watch_violations(self.events_by_type["read"]),
+            find_retry_violations(self.events_by_type),
+        ):
             self.add_violation(*violation)
         final = next((event for event in self.events_by_type["final"] if "log" in event), None)
         if final is None:
@@ -718,9 +722,12 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             counts[f"error {error} in {event['type']}"] += 1
             # docs/reference/rust-client.md lists the writes that cannot be retried or forced.
             is_documented = event["type"] == "resolve" and re.search(
-                "has no expectations|never inserted|the outbox has no write"
-                "|a retry of write .* can overwrite a value that a later write",
-                event["message"],
+                "has no expectations|never inserted|the outbox has no write", event["message"]
+            )
+            # `find_retry_violations` checks that a later write exists.
+            is_documented = is_documented or (
+                (event["type"], error) == ("resolve", "InvalidArgument")
+                and SUPERSEDED_RETRY_PATTERN.search(event["message"])
             )
             # `VolumeChecker.check_outcomes` checks that another resolution exists.
             is_documented = is_documented or (

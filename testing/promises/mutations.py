@@ -12,6 +12,7 @@ from common import (
     SCAN_QUERY,
     TOTAL_QUERY,
     Event,
+    build_statement,
     create_database,
     encode_rows,
 )
@@ -67,6 +68,40 @@ def generate_added_events(
         yield kind, [*events, *added_events]
 
 
+def add_refused_retry(events: list[Event], **later_fields: Any) -> list[Event]:
+    """Adds two writes of one cell, and a refused retry of the first on a copy of their replica.
+
+    `later_fields` replace fields of the second write.
+    """
+    start_time = events[-1]["time"]
+    base: Event = {"volume": events[0]["volume"], "replica": "source", "process": "p3"}
+    refused: Event = next(event for event in events if event.get("job_cell")) | base
+    refused |= {"operation_id": "refused", "time": start_time + 2}
+    later: Event = refused | {"operation_id": "later", "time": start_time + 4} | later_fields
+    writes = []
+    for invocation in refused, later:
+        result = {"type": "write", "operation": invocation["operation_id"], "error": "Conflict"}
+        times = {"start": invocation["time"], "time": invocation["time"] + 0.5}
+        writes += [invocation, base | result | times]
+    copy: Event = {"type": "copy", "source": "source", "target": "copy"}
+    copy |= {"start": start_time + 5, "time": start_time + 6}
+    retry: Event = {"type": "resolve", "action": "retry", "operation": "refused", "replica": "copy"}
+    retry |= {"start": start_time + 8, "time": start_time + 9, "error": "InvalidArgument"}
+    retry["message"] = "a retry of write 0 can overwrite a value that a later write has assigned"
+    return [*events, *writes, base | copy, base | retry]
+
+
+def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Event]]:
+    """Yields histories in which the second write of `add_refused_retry` cannot supersede."""
+    yield add_refused_retry(events, replica="other")
+    # It precedes the refused write, or follows the copy.
+    for delay in 1, 7:
+        yield add_refused_retry(events, time=events[-1]["time"] + delay)
+    for assignment in "status = '' WHERE id = 1", "owner = '' WHERE id = 0":
+        statements = [build_statement(f"UPDATE job SET {assignment}")]
+        yield add_refused_retry(events, statements=statements)
+
+
 def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]:
     """Yields an expected violation kind and a copy of one volume's `events` that contains it."""
     final = next(event for event in events if event["type"] == "final")
@@ -110,6 +145,8 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
         "UnfoundedRefusal",
         [*mutate_event(invocation, attempt_group="own"), *other_attempts, reuse],
     )
+    for mutated_events in generate_unfounded_retry_refusals(events):
+        yield "UnfoundedRefusal", mutated_events
     yield "WrongWriteResult", mutate_event(commit, rows="[(-1,)]")
     swapped_ids = {
         commit["lsn"]: earlier_commit["operation"],
@@ -221,8 +258,9 @@ def run_self_test() -> list[tuple[str, bool]]:
     """Returns each mutation's expected violation kind, and whether the checker reports it."""
     check_model_restore()
     events = build_reference_history()
-    violations, _ = check_history(events)
-    assert not violations, f"the reference history has violations: {violations}"
+    for valid_events in events, add_refused_retry(events):
+        violations, _ = check_history(valid_events)
+        assert not violations, f"the reference history has violations: {violations}"
     return [
         (kind, any(violation.kind == kind for violation in check_history(mutated_events)[0]))
         for kind, mutated_events in generate_mutations(events)

@@ -16,5 +16,6 @@ mod references;
 mod run;
 mod sleepers;
 mod sql;
+mod submissions;
 
 pub use run::{Options, Report, run_stress};

@@ -1,8 +1,11 @@
 //! Compares each commit of a volume with its write's local run, and with plain SQLite.
 
 mod dependencies;
+#[cfg(test)]
+mod fixtures;
 mod resolutions;
 mod serial_run;
+mod supersessions;
 mod views;
 
 use std::collections::BTreeMap;
@@ -49,7 +52,6 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     let logged_lsn = audit.check_log(observer);
     if has_reached_head {
         assert!(observer.snapshots.keys().last() == Some(&logged_lsn), "P1: the log has a gap");
-        audit.check_outcomes();
     }
     let mut previous = None::<PlainDatabase>;
     for (&lsn, pages) in observer.snapshots.range(..=logged_lsn) {
@@ -65,6 +67,7 @@ fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     }
     // A view can show a commit that the observer has missed.
     if has_reached_head {
+        audit.check_outcomes();
         audit.check_dependencies();
         audit.check_views();
     }
@@ -119,10 +122,10 @@ impl Audit<'_> {
             match lsn.is_some() || is_unchanged {
                 true => assert!(!fate.is_abandoned || fate.is_shared, "P7: applied: {write:?}"),
                 false => {
-                    assert!(
-                        fate.is_abandoned || fate.may_be_dropped || is_empty,
-                        "P7: dropped: {write:?}"
-                    )
+                    let needs_newer_write = !(fate.is_abandoned || fate.may_be_dropped || is_empty);
+                    let is_explained = !needs_newer_write || self.is_superseded(write);
+                    assert!(is_explained, "P7: dropped: {write:?}");
+                    self.count_event("superseded_writes", needs_newer_write);
                 }
             }
             if is_unchanged {

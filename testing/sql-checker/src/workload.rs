@@ -1,6 +1,6 @@
 //! One volume's schema, and everything that its applications were told.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use lazypage_client::{
     ConflictToken, Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, Value, WriteMode,
@@ -45,6 +45,10 @@ pub struct ConflictResolution {
     pub row_resolutions: Vec<Resolution>,
     /// Whether the conflict consists of this write alone.
     pub is_only_write: bool,
+    /// The writes that the resolving replica had queued after this write, and before the call.
+    pub newer_writes: Vec<WriteIndex>,
+    /// The snapshots that the replica can have had from the listing to the end of the call.
+    pub lsns: RangeInclusive<Lsn>,
 }
 
 #[derive(Debug)]

@@ -15,6 +15,7 @@ use crate::stress::{
     ledger::generate_key,
     run::Context,
     sql::{FinalSnapshot, create_script, read_scalar},
+    submissions::WriteTarget,
 };
 
 const COUNTER_COUNT: i64 = 6;
@@ -97,6 +98,7 @@ impl Workload for Counters {
         }
         let options = device.draw_sql_options();
         let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), generate_key());
+        device.submissions.add_write(key, WriteTarget::Counter(counter_id));
         let is_interactive = options.mode != Some(WriteMode::Script);
         match device.random.random_range(0..4) {
             0 => increment_from_screen(device, counter_id, key, options),

@@ -19,6 +19,7 @@ use crate::stress::{
     ledger::Ledger,
     outcomes::TrackedWrite,
     run::{Context, SETTLING_TIMEOUT, Volume},
+    submissions::Submissions,
 };
 
 /// Short, so that a fault leaves many calls undecided.
@@ -69,6 +70,7 @@ pub struct Device<'a> {
     pub workload: &'a dyn Workload,
     pub ledger: &'a Ledger,
     pub pending_writes: Vec<TrackedWrite>,
+    pub submissions: Submissions,
     /// The writes without expectations whose snapshot had no lease, and so may expire.
     pub unleased_ids: HashSet<TransactionId>,
     volume: &'a Volume,
@@ -122,6 +124,7 @@ impl<'a> Device<'a> {
             ledger: &volume.ledger,
             backups: Vec::new(),
             pending_writes: Vec::new(),
+            submissions: Submissions::default(),
             unleased_ids: HashSet::new(),
             has_lease,
             context,

@@ -139,16 +139,20 @@ impl Device<'_> {
 
     /// Retries, forces or repeats `write`. Each of them must be safe from any copy of a replica.
     fn retry_write(&mut self, write: &OutboxWrite) -> Result<()> {
-        let id = write.transaction_id;
+        let (id, key) = (write.transaction_id, write.script.as_ref().and_then(find_key));
         let earlier_outbox = self.driver.replica.list_outbox();
         let script = write.script.as_ref().filter(|script| self.workload.permits_force(script));
         let (kind, result) = match (script, self.random.random_range(0..3)) {
             (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
-            (Some(script), 1) => ("repeated_writes", self.repeat_write(write, script)),
+            (Some(script), 1) => {
+                self.submissions.repeat_write(key);
+                ("repeated_writes", self.repeat_write(write, script))
+            }
             _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
             _ => match self.driver.replica.retry_write(id) {
                 Err(error)
-                    if error.message.contains("can overwrite a value that a later write") =>
+                    if error.message.contains("can overwrite a value that a later write")
+                        && self.submissions.has_superseding_write(key, write.mode) =>
                 {
                     self.context.increment_count("superseded_writes");
                     return self.driver.replica.discard_write(id);

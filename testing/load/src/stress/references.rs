@@ -15,6 +15,7 @@ use crate::stress::{
     ledger::generate_key,
     run::Context,
     sql::{FinalSnapshot, create_script, read_scalar},
+    submissions::WriteTarget,
 };
 
 const QUEUE_COUNT: i64 = 4;
@@ -87,6 +88,7 @@ impl Workload for References {
 
     fn run_step(&self, device: &mut Device) -> Result<()> {
         let (options, key) = (device.draw_sql_options(), generate_key());
+        device.submissions.add_write(key, WriteTarget::NoCell);
         match device.random.random_range(0..200) {
             0 if !device.driver.replica.get_status().is_offline => change_schema(device),
             0..70 => device.start_script(&create_script(&[(INSERT_JOB, params![key])]), options),

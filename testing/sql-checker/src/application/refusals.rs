@@ -61,36 +61,6 @@ fn has_no_remaining_change(
     })
 }
 
-/// Returns whether newer writes of the device may have assigned all that `script` does. `conflict` must
-/// then list each of its rows, with values that keeping mine leaves as they are. If the conflict has
-/// several writes, `mine` is the value of the last one.
-fn may_be_superseded(script: &Script, conflict: &WriteConflict) -> bool {
-    let is_listed = |RowChange { table, key, kind, columns, .. }: &RowChange| {
-        let rows = conflict.rows.iter().filter(|row| (&row.table, &row.key) == (table, key));
-        let rows = Vec::from_iter(rows.filter(|row| row.cause <= RowCause::SideEffect));
-        let is_kept = |name: &String| {
-            rows.iter().flat_map(|row| &row.columns).any(|column| {
-                column.name == *name
-                    && (column.mine == column.theirs || !conflict.blocked_ids.is_empty())
-            })
-        };
-        let is_update = *kind == RowChangeKind::Update;
-        // The write can assign a cell twice, and restore its value.
-        let is_restored = |name: &String| {
-            let changes = script.write_set.iterate_changes();
-            let changes = changes.filter(|other| (&other.table, &other.key) == (table, key));
-            let cells = changes.flat_map(|other| &other.columns).filter(|cell| cell.0 == *name);
-            let cells = Vec::from_iter(cells);
-            cells[0].1 == cells[cells.len() - 1].2
-        };
-        !rows.is_empty()
-            && (!is_update || columns.iter().all(|cell| is_kept(&cell.0) || is_restored(&cell.0)))
-    };
-    let mut changes =
-        script.write_set.iterate_changes().filter(|it| it.source.is_primary()).peekable();
-    changes.peek().is_some() && changes.all(is_listed)
-}
-
 /// Returns the table and the key of a generated upsert that assigns a value. Its key is its second value.
 fn parse_upsert(sql: &str) -> Option<(&str, i64)> {
     let (table, values) = sql.strip_prefix("INSERT INTO ")?.split_once(" VALUES (")?;
@@ -245,10 +215,6 @@ impl<M: Machine> Application<M> {
             Vec::from_iter([&conflict.transaction_id].into_iter().chain(&conflict.blocked_ids));
         let find_script = |id| outbox.iter().find(|it| it.transaction_id == id)?.script.as_ref();
         let scripts = Vec::from_iter(ids.iter().map(|id| find_script(**id)));
-        // The outbox lists the scripts without their recorded changes.
-        let read_recording =
-            |id: &&TransactionId| self.get_replica().read_write_script(**id).ok()?;
-        let recordings = Vec::from_iter(ids.iter().map(read_recording));
         let (resolution, row_resolutions) = self.draw_resolution(conflict);
         if self.random.random_ratio(1, 4) {
             // The user thinks, while other devices write.
@@ -278,23 +244,82 @@ impl<M: Machine> Application<M> {
             rows: conflict.rows.clone(),
             row_resolutions,
             is_only_write: conflict.blocked_ids.is_empty(),
+            newer_writes: Vec::new(),
+            lsns: lsn..=get_lsn(self),
         };
         let mut log = self.workload.log.lock();
         for (index, id) in ids.into_iter().enumerate() {
             let may_leave_nothing = may_leave_nothing
                 && !has_unrelated_insert(&log.writes[log.find_write_index(*id)], conflict);
-            let later_writes = &log.writes[log.find_write_index(*id) + 1..];
-            let is_superseded = later_writes.iter().any(|later| later.device_index == self.index)
-                && recordings[index]
-                    .as_ref()
-                    .is_some_and(|script| may_be_superseded(script, conflict));
+            let write_index = log.find_write_index(*id);
+            let newer_writes = self.own_writes.iter().copied().filter(|it| *it > write_index);
+            let newer_writes = newer_writes.collect();
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
             let is_empty = scripts[index]
                 .is_some_and(|it| has_no_remaining_change(it, &scripts[index + 1..], conflict));
-            fate.may_be_dropped |= may_leave_nothing || is_empty || is_superseded || fate.is_shared;
-            fate.resolutions.push(resolved.clone());
+            fate.may_be_dropped |= may_leave_nothing || is_empty || fate.is_shared;
+            fate.resolutions.push(ConflictResolution { newer_writes, ..resolved.clone() });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::{error, script::Expectation};
+
+    use super::*;
+
+    fn create_upsert(key: i64, value_sql: &str) -> Statement {
+        let sql = format!(
+            "INSERT INTO bonus VALUES ('s1.1', {key}, 5) ON CONFLICT DO UPDATE SET amount = {value_sql}"
+        );
+        Statement { expect: Some(Expectation::default()), ..Statement::new(sql) }
+    }
+
+    /// Returns whether the exemption covers an upsert of a deleted row, once `mutate` has changed that
+    /// upsert, the later one or the listed row.
+    fn is_exempt(mutate: fn(&mut Statement, &mut Statement, &mut RowConflict)) -> bool {
+        let [mut statement, mut later] = [2, 2].map(|key| create_upsert(key, "excluded.amount"));
+        let mut row = RowConflict {
+            table: "bonus".into(),
+            key: vec![("customer_id".into(), 2.into())],
+            cause: RowCause::Assigned,
+            is_deleted_by_me: false,
+            is_deleted_by_them: true,
+            is_inserted_by_them: false,
+            is_replaced: false,
+            columns: Vec::new(),
+        };
+        mutate(&mut statement, &mut later, &mut row);
+        let id = TransactionId([0; 16]);
+        let conflict = WriteConflict {
+            token: format!("{id}.{id}").parse().unwrap(),
+            transaction_id: id,
+            error: error!(Conflict, "the row was deleted"),
+            rows: vec![row],
+            blocked_ids: Vec::new(),
+        };
+        let later_script = Script { statements: vec![later], ..Script::default() };
+        is_superseded_upsert(&statement, &[Some(&later_script)], &conflict)
+    }
+
+    #[test]
+    fn superseded_upsert_needs_a_deleted_row_and_a_later_upsert_of_its_key() {
+        assert!(is_exempt(|_, _, _| {}));
+        let mutations: [fn(&mut Statement, &mut Statement, &mut RowConflict); 8] = [
+            |_, later, _| *later = create_upsert(3, "excluded.amount"),
+            |_, later, _| *later = create_upsert(2, "amount + excluded.amount"),
+            |statement, _, _| *statement = create_upsert(2, "amount + excluded.amount"),
+            |statement, _, _| statement.expect = None,
+            |_, _, row| row.is_deleted_by_them = false,
+            |_, _, row| row.is_deleted_by_me = true,
+            |_, _, row| row.key[0].1 = 3.into(),
+            |_, _, row| row.cause = RowCause::Read,
+        ];
+        for (index, mutate) in mutations.into_iter().enumerate() {
+            assert!(!is_exempt(mutate), "mutation {index}");
+        }
     }
 }

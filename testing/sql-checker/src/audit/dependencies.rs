@@ -1,6 +1,6 @@
 //! A write commits only on the rows that its device showed, and after the writes that it used (P7, P8).
 
-use lazypage_client::{Lsn, Outcome, Resolution, RowCause, Value};
+use lazypage_client::{Lsn, Outcome, Resolution, RowCause, Value, WriteMode};
 
 use super::{Audit, resolutions::find_row_key};
 use crate::{
@@ -150,6 +150,19 @@ impl Audit<'_> {
             })
     }
 
+    /// Returns whether the row `key` with `found_tag` is from an upsert of that explicit key, in a `script`
+    /// write that `write` has seen. The device showed an update, but the server had no such row.
+    fn is_inserted_by_seen_upsert(&self, write: &Write, key: &RowKey, found_tag: &Value) -> bool {
+        let (table, RowId::Rowid(rowid)) = key else { return false };
+        let prefix = format!("INSERT INTO {table} VALUES ({found_tag}, {rowid}, ");
+        let mut seen_writes = write.seen_writes.iter().map(|(index, _)| &self.log.writes[*index]);
+        seen_writes.any(|seen| {
+            let mut statements = seen.statements.iter().map(|statement| &statement.0);
+            seen.mode == WriteMode::Script
+                && statements.any(|sql| sql.starts_with(&prefix) && sql.contains(" DO UPDATE "))
+        })
+    }
+
     /// Each row that `write` has changed or referenced is the one that its device showed.
     pub(super) fn check_named_rows(&mut self, lsn: Lsn, write: &Write) {
         for (key, tag) in write.named_rows.iter().filter(|_| write.is_checked()) {
@@ -157,10 +170,47 @@ impl Audit<'_> {
             assert!(
                 found == Some(tag)
                     || self.is_merged_row(lsn - 1, key, tag)
-                    || self.is_omitted_insert(lsn - 1, key, tag),
+                    || self.is_omitted_insert(lsn - 1, key, tag)
+                    || found.is_some_and(|it| self.is_inserted_by_seen_upsert(write, key, it)),
                 "P8: before LSN {lsn}, {key:?} is {found:?}: {write:?}"
             );
             self.count_event("compared_named_rows", true);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        audit::fixtures::{create_audit, create_write},
+        workload::Log,
+    };
+
+    /// Returns whether the exemption covers row 2 with the tag `s1.1`, once `mutate` has changed the
+    /// upsert or the later write.
+    fn is_exempt(mutate: fn(&mut Write, &mut Write)) -> bool {
+        let sql = "INSERT INTO bonus VALUES ('s1.1', 2, 5) ON CONFLICT DO UPDATE SET amount = 5";
+        let mut upsert = Write { mode: WriteMode::Script, ..create_write(&[sql]) };
+        let mut later = Write { seen_writes: vec![(0, 0)], ..create_write(&[]) };
+        mutate(&mut upsert, &mut later);
+        let (mut log, key) = (Log::default(), ("bonus", RowId::Rowid(2)));
+        log.writes.push(upsert);
+        create_audit(&log).is_inserted_by_seen_upsert(&later, &key, &"s1.1".into())
+    }
+
+    #[test]
+    fn replaced_row_must_be_from_a_seen_script_upsert_of_its_key() {
+        assert!(is_exempt(|_, _| {}));
+        let mutations: [fn(&mut Write, &mut Write); 5] = [
+            |_, later| later.seen_writes.clear(),
+            |it, _| it.mode = WriteMode::Checked,
+            |it, _| it.statements[0].0 = it.statements[0].0.replace("s1.1", "s2.1"),
+            |it, _| it.statements[0].0 = it.statements[0].0.replace(", 2,", ", NULL,"),
+            |it, _| it.statements[0].0 = "INSERT INTO bonus VALUES ('s1.1', 2, 5)".into(),
+        ];
+        for (index, mutate) in mutations.into_iter().enumerate() {
+            assert!(!is_exempt(mutate), "mutation {index}");
         }
     }
 }

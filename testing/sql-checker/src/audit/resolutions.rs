@@ -198,3 +198,47 @@ impl Audit<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        audit::fixtures::{create_audit, create_resolution, create_write, get_success},
+        schema::Template,
+        workload::{INITIAL_LSN, Log},
+    };
+
+    /// Returns whether the exemption covers the value 3 of `hours` in job 2, once `mutate` has changed
+    /// the earlier write.
+    fn is_exempt(mutate: fn(&mut Write)) -> bool {
+        let mut log = Log::default();
+        for sql in ["UPDATE job SET hours = 3 WHERE id = 2", "DELETE FROM job WHERE id = 2"] {
+            let mut write = create_write(&[sql]);
+            write.fate.resolutions.push(create_resolution(1, Vec::new()));
+            log.writes.push(write);
+        }
+        log.writes[0].fate.outcome = get_success();
+        mutate(&mut log.writes[0]);
+        let key = ("job", RowId::Rowid(2));
+        create_audit(&log).is_assigned_earlier(INITIAL_LSN + 1, &log.writes[1], &key, 3, &3.into())
+    }
+
+    #[test]
+    fn earlier_assignment_needs_the_same_cell_value_and_resolution() {
+        assert!(is_exempt(|_| {}));
+        let mutations: [fn(&mut Write); 6] = [
+            |it| it.statements[0] = Template("UPDATE job SET hours = 4 WHERE id = 2".into()),
+            |it| it.statements[0] = Template("UPDATE job SET hours = 3 WHERE id = 21".into()),
+            |it| it.statements[0] = Template("UPDATE job SET customer_id = 3 WHERE id = 2".into()),
+            |it| it.fate.resolutions[0] = create_resolution(2, Vec::new()),
+            |it| it.fate.outcome = None,
+            |it| {
+                let (lsn, rows) = (INITIAL_LSN + 1, Default::default());
+                it.fate.outcome = Some(Outcome::Unchanged { lsn, rows });
+            },
+        ];
+        for (index, mutate) in mutations.into_iter().enumerate() {
+            assert!(!is_exempt(mutate), "mutation {index}");
+        }
+    }
+}

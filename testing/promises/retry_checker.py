@@ -1,0 +1,75 @@
+"""Checks that a retry is refused as superseded only after a later write of its replica."""
+
+import math
+import re
+from collections.abc import Iterator, Mapping
+
+from common import Event
+
+SUPERSEDED_RETRY_PATTERN = re.compile(
+    "a retry of write .* can overwrite a value that a later write"
+)
+# Each matches the table, the first assigned column if there is one, and the keys of the rows.
+ASSIGNMENT_PATTERNS = (
+    re.compile(r"UPDATE (\w+) SET (\w+) = .* WHERE (?:id|key) (?:= |IN \()(\d+(?:, \d+)*)", re.S),
+    re.compile(r"(?:REPLACE|INSERT OR IGNORE) INTO (\w+) VALUES \(()(\d+)"),
+)
+
+
+def list_assigned_cells(invocation: Event) -> set[tuple[str, str, str]]:
+    """Returns the table, column and key of each cell of an existing row that a write can assign."""
+    return {
+        (match[1], match[2], key)
+        for statement in invocation["statements"]
+        for pattern in ASSIGNMENT_PATTERNS
+        if (match := pattern.match(statement["sql"]))
+        for key in match[3].split(", ")
+    }
+
+
+def can_supersede(later: Event, refused: Event) -> bool:
+    """Returns whether the write `later` can assign a cell of the write `refused`."""
+    # A write whose accesses the replica does not know counts as assigning every cell of a `script`
+    # write. The history does not show which writes those are.
+    return refused.get("mode") == "script" or bool(
+        list_assigned_cells(refused) & list_assigned_cells(later)
+    )
+
+
+def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bool:
+    """Returns whether the replica of `retry` can hold a write that supersedes the retried one."""
+    # By replica, the time before which its writes are in the files of the retrying replica.
+    end_times = {retry["replica"]: retry["time"]}
+    for copy in reversed(events["copy"]):
+        if copy["target"] in end_times:
+            end_times[copy["source"]] = copy["time"]
+    invocations = [
+        event
+        for event in events["write_invoke"]
+        if event["time"] < end_times.get(event["replica"], -math.inf)
+    ]
+    finish_times = {event["operation"]: event["time"] for event in events["write"]}
+
+    def can_follow(later: Event, refused: Event) -> bool:
+        # Concurrent calls can enter the outbox in either order. A killed call has no result.
+        finish_time = finish_times.get(later["operation_id"], math.inf)
+        is_same_process = later["process"] == refused["process"]
+        return bool(max(later["time"], finish_time if is_same_process else 0) > refused["time"])
+
+    return any(
+        later["operation_id"] != refused["operation_id"]
+        and can_follow(later, refused)
+        and can_supersede(later, refused)
+        for refused in invocations
+        if refused["operation_id"] == retry["operation"]
+        for later in invocations
+    )
+
+
+def find_retry_violations(events: Mapping[str, list[Event]]) -> Iterator[tuple[str, str, Event]]:
+    """Yields each refusal of a retry that no later write explains. `events` is by event type."""
+    for event in events["resolve"]:
+        if SUPERSEDED_RETRY_PATTERN.search(event.get("message", "")) and not (
+            event["action"] == "retry" and has_superseding_write(event, events)
+        ):
+            yield "UnfoundedRefusal", "no later write of the replica assigns its cells", event
