@@ -11,6 +11,6 @@ which `TransactionRunner` accepts. With an `admin` token, a thread renews that r
 
 **Rejected.** A public `reserve` option would leave existing programs failing.
 
-**Cost.** Each run of Kysely's `Migrator` syncs and delays other writers, even if nothing is pending. In a browser, no thread renews the reservation of 10 s.
+**Cost.** Each run of Kysely's `Migrator` with a pending migration (K760) syncs and delays other writers. In a browser, no thread renews the reservation of 10 s.
 
 **Test.** `browser/javascript_migration_never_commits_on_busy_volume`.

@@ -234,9 +234,30 @@ export const SCENARIOS = {
     const runMigrator = (replica) => new Migrator({ db: kysely(replica), provider: { getMigrations: async () => migrations } }).migrateToLatest();
     for (const replica of replicas) await runMigrator(replica);
     let callCount = 0;
-    migrations[0] = { up: async () => (callCount += 1) };
-    // Without the sync under a reservation, the second replica would call `up` too.
+    migrations[0] = { up: (migration) => kyselySql`UPDATE job SET hours = hours + 1`.execute(migration).then(() => (callCount += 1)) };
+    // Without the sync under a reservation, the second replica would run that statement too.
     for (const replica of replicas) expect([(await runMigrator(replica)).error?.message, callCount], [undefined, 1]);
+  },
+
+  async "kysely-separate-migrations"([replica, other], expect) {
+    const migrations = {};
+    const runMigrator = async (method, ...parameters) => {
+      const migrator = new Migrator({ db: kysely(replica), provider: { getMigrations: async () => migrations }, disableTransactions: true });
+      const { error, results } = await migrator[method](...parameters);
+      return [error?.kind, results?.map(({ status }) => status)];
+    };
+    const createStep = (statement) => (migration) => kyselySql.raw(statement).execute(migration);
+    const [addHour, violateKey] = ["UPDATE job SET hours = hours + 1", "INSERT OR ROLLBACK INTO job VALUES (1, '', 0)"].map(createStep);
+    Object.assign(migrations, [{ up: addHour, down: addHour }, { up: violateKey }]);
+    expect(await runMigrator("migrateToLatest"), ["SqlError", ["Success", "Error"]]);
+    // This commit follows the expiry of the reservation, so only the last migration runs again.
+    let otherWrite;
+    const up = (migration) => addHour(migration).then(() => (otherWrite ??= other.execute("UPDATE job SET hours = hours + 10", [], { mode: "script" })));
+    Object.assign(migrations, { 1: { up: addHour, down: violateKey }, 2: { up, down: addHour } });
+    expect(await runMigrator("migrateToLatest"), [undefined, ["Success", "Success"]]);
+    expect(await runMigrator("migrateTo", "0"), ["SqlError", ["Success", "Error"]]);
+    await other.sync();
+    expect((await other.query("SELECT DISTINCT hours, (SELECT count(*) FROM kysely_migration) FROM job")).rows, [[14, 2]]);
   },
 
   async "kysely-slow-migrator"(replicas, expect) {

@@ -5,10 +5,11 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import test from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { migrate } from "drizzle-orm/sqlite-proxy/migrator";
-import { Migrator, sql as kyselySql } from "kysely";
+import { Kysely, Migrator, sql as kyselySql } from "kysely";
 import { drizzle } from "lazypage/drizzle";
-import { kysely } from "lazypage/kysely";
+import { LazypageDialect, kysely } from "lazypage/kysely";
 import { analyzeRepeatableWrite } from "../../browser/js/integrations/repeatable-writes.js";
+import { runLazypage } from "../../browser/tests/support.js";
 import { Proxy, createVolume, openTestReplica, runSql } from "./support.js";
 
 const RELATIVE_ASSIGNMENTS = ['"a" = "t"."a" + ?', "a = a - 1", "[a] = (a + :step)", "`a` = a || 'x, b = 1'", "a = a + (1 + 2)", "a = a + -1", 'a = a + excluded."a"', "a = a + 1.5"];
@@ -60,7 +61,7 @@ for (const mode of [undefined, "strict", "checked", "script"]) {
   });
 }
 
-test("Kysely's migrator waits for a renewed reservation beyond its timeout, but not for absent servers", async (context) => {
+test("Kysely's migrator waits for a renewed reservation beyond its timeout, and needs no server if nothing is pending", async (context) => {
   createVolume("renewed-migration", "CREATE TABLE counter (value); INSERT INTO counter VALUES (0)");
   const [proxy, timeoutMs] = [await Proxy.start(context), 5000];
   const replica = await openTestReplica(context, "renewed-migration");
@@ -80,6 +81,16 @@ test("Kysely's migrator waits for a renewed reservation beyond its timeout, but 
   assert.deepEqual(outcomes.map(({ error }) => error?.message), [undefined, undefined]);
   assert.deepEqual([outcomes.flatMap(({ results }) => results).length, runSql("renewed-migration", "SELECT value FROM counter")], [1, [[1]]]);
   proxy.stall();
-  assert.equal((await runMigrator(waitingReplica)).error?.kind, "Unavailable");
+  assert.deepEqual(await runMigrator(waitingReplica), { results: [] });
   proxy.resume();
+});
+
+test("Kysely's migrator needs only read access if nothing is pending", async (context) => {
+  createVolume("migrated", "CREATE TABLE counter (value)");
+  const provider = { getMigrations: async () => ({ 0: { up: async () => {} } }) };
+  await new Migrator({ db: kysely(await openTestReplica(context, "migrated")), provider }).migrateToLatest();
+  const replica = await openTestReplica(context, "migrated", { token: runLazypage("token", "create", "--volume", "migrated", "--access", "read").token });
+  for (const db of [kysely(replica), new Kysely({ dialect: new LazypageDialect(replica) })]) {
+    assert.deepEqual(await new Migrator({ db, provider }).migrateToLatest(), { results: [] });
+  }
 });

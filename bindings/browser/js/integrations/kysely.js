@@ -1,54 +1,38 @@
 // `lazypage/kysely`. `kysely.d.ts` documents it.
 
 import { CompiledQuery, Kysely, SqliteAdapter, SqliteIntrospector, SqliteQueryCompiler } from "kysely";
-import { LazypageError } from "../encoding.js";
-import { RESERVE, SYNC_WITHOUT_REPORT } from "../internal.js";
+import { MigrationLock, runOnConnection } from "./kysely-migrations.js";
+import { SingleAttempt } from "./kysely-transaction.js";
 import { DEFAULT_MODE, runStatement } from "./statements.js";
 
 const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 /** The adapter sends these through the `Migrator`'s connection, to which it has no other access. */
 const [LOCK_SQL, UNLOCK_SQL] = ["-- lazypage: acquire the migration lock", "-- lazypage: release the migration lock"];
-const MAX_MIGRATOR_ATTEMPT_COUNT = 10;
 
-/** Any number of connections run at once. A transaction changes only the `target` of its own. */
+/** Any number of connections run at once. A transaction affects only the statements of its own. */
 class Connection {
-  /** While a transaction is open: resolves when it has committed, and ends its callback. */
-  #outcome;
-  #callbackEnd;
-  /** Whether it holds the migration lock, which is a transaction under a reservation. */
-  #isMigrating = false;
-  /** Whether that transaction is open although Kysely has begun none, as with `disableTransactions`. */
-  #hasImplicitTransaction = false;
-  /** Whether another commit has come before that of a transaction under the migration lock. */
-  #hasMigrationConflict = false;
-  /** False after a commit, and after a preemption, whose cause may be the migration's own write outside this connection. */
-  #isRepeatable = true;
+  /** `runOnConnection` sets the first and reads the second. */
+  isLockLazy = false;
+  lastMigrationLock;
+  /** The open transaction outside the migration lock. */
+  #attempt;
+  #migrationLock;
 
   constructor(source, options) {
-    this.source = this.target = source;
+    this.source = source;
     this.options = options;
-  }
-
-  get mayRepeatMigration() {
-    return this.#hasMigrationConflict && this.#isRepeatable;
   }
 
   async executeQuery({ sql, parameters }) {
     if (sql === LOCK_SQL || sql === UNLOCK_SQL) {
-      this.#isMigrating = sql === LOCK_SQL;
-      await this.#commitImplicitTransaction();
+      const heldLock = this.#migrationLock;
+      this.#migrationLock = sql === LOCK_SQL && !this.#attempt ? new MigrationLock(this.source, this.options, this.isLockLazy) : undefined;
+      this.lastMigrationLock = this.#migrationLock ?? heldLock;
+      await heldLock?.release();
       return { rows: [] };
     }
-    if (this.#isMigrating && /^\s*vacuum\b/i.test(sql)) {
-      await this.#commitImplicitTransaction();
-    } else if (this.#isMigrating && this.target === this.source) {
-      await this.beginTransaction();
-      this.#hasImplicitTransaction = true;
-    }
-    const { columns, rows, changedRowCount, lastInsertRowid } = await runStatement(this.target, sql, parameters, this.options).catch((error) => {
-      if (error.kind === "StaleSnapshot") this.#isRepeatable = false;
-      throw error;
-    });
+    const result = this.#migrationLock?.runStatement(sql, parameters) ?? runStatement(this.#attempt?.target ?? this.source, sql, parameters, this.options);
+    const { columns, rows, changedRowCount, lastInsertRowid } = await result;
     return {
       rows: rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]]))),
       numAffectedRows: changedRowCount === undefined ? undefined : BigInt(changedRowCount),
@@ -60,52 +44,18 @@ class Connection {
     yield await this.executeQuery(query);
   }
 
-  async #commitImplicitTransaction() {
-    if (!this.#hasImplicitTransaction) return;
-    this.#hasImplicitTransaction = false;
-    await this.commitTransaction();
+  async beginTransaction() {
+    if (this.#migrationLock) return this.#migrationLock.begin();
+    const attempt = new SingleAttempt();
+    await attempt.begin(this.source, { mode: this.options.mode });
+    this.#attempt = attempt;
   }
 
-  /** Kysely keeps the callback to itself, so this transaction has one attempt. */
-  beginTransaction() {
-    if (this.#hasImplicitTransaction) return this.target.execute("BEGIN");
-    return new Promise((resolveBegin, rejectBegin) => {
-      const isMigration = this.#isMigrating;
-      let hasRun = false;
-      const runAttempt = (transaction) => {
-        this.#hasMigrationConflict = hasRun && isMigration;
-        if (hasRun) throw new LazypageError({ error: "Conflict", message: "another commit has come first; run the transaction again" });
-        [hasRun, this.target] = [true, transaction];
-        resolveBegin(undefined);
-        return new Promise((resolve, reject) => (this.#callbackEnd = { resolve, reject }));
-      };
-      const runTransaction = async () => {
-        for (;;) {
-          try {
-            return await this.source.transaction(runAttempt, { mode: this.options.mode, [RESERVE]: isMigration });
-          } catch (error) {
-            if (!isMigration || hasRun || error.kind !== "Unavailable" || !this.source[SYNC_WITHOUT_REPORT]) throw error;
-            // Another migrator may renew its reservation for longer than the timeout. That delays no sync, so this fails only without the servers.
-            await this.source[SYNC_WITHOUT_REPORT]();
-          }
-        }
-      };
-      this.#outcome = runTransaction().finally(() => (this.target = this.source));
-      this.#outcome.catch(rejectBegin);
-    });
-  }
-
-  async commitTransaction() {
-    if (this.#hasImplicitTransaction) return this.target.execute("COMMIT");
-    this.#callbackEnd.resolve();
-    await this.#outcome;
-    this.#isRepeatable = false;
-  }
-
-  async rollbackTransaction() {
-    if (this.#hasImplicitTransaction) return this.target.execute("ROLLBACK");
-    this.#callbackEnd.reject(new Error("the transaction was rolled back"));
-    await this.#outcome.catch(() => {});
+  /** `method` is "commit" or "rollback". Kysely also rolls back after a failed commit. */
+  async endTransaction(method) {
+    const transaction = this.#migrationLock ?? this.#attempt;
+    this.#attempt = undefined;
+    await transaction?.[method]();
   }
 }
 
@@ -115,8 +65,8 @@ const createDriver = (source, options) => ({
   acquireConnection: async () => new Connection(source, options),
   async releaseConnection() {},
   beginTransaction: (connection) => connection.beginTransaction(),
-  commitTransaction: (connection) => connection.commitTransaction(),
-  rollbackTransaction: (connection) => connection.rollbackTransaction(),
+  commitTransaction: (connection) => connection.endTransaction("commit"),
+  rollbackTransaction: (connection) => connection.endTransaction("rollback"),
   savepoint: (connection, name) => connection.executeQuery(CompiledQuery.raw(`SAVEPOINT ${quoteName(name)}`)),
   rollbackToSavepoint: (connection, name) => connection.executeQuery(CompiledQuery.raw(`ROLLBACK TO ${quoteName(name)}`)),
   releaseSavepoint: (connection, name) => connection.executeQuery(CompiledQuery.raw(`RELEASE ${quoteName(name)}`)),
@@ -130,25 +80,6 @@ const createAdapter = () =>
     acquireMigrationLock: { value: (database) => database.executeQuery(CompiledQuery.raw(LOCK_SQL)) },
     releaseMigrationLock: { value: (database) => database.executeQuery(CompiledQuery.raw(UNLOCK_SQL)) },
   });
-
-/**
- * Runs `callback` on a connection of `builder`. If that is the `Migrator`'s callback, and its reservation has expired so that
- * another commit has come first, it runs again. It then skips the migrations that another instance has applied.
- */
-async function runOnConnection(builder, callback, options) {
-  for (let attemptCount = 1; ; attemptCount += 1) {
-    /** @type {any} */
-    let connection;
-    try {
-      return await builder.execute(async (database) => {
-        connection = await database.getExecutor().provideConnection(async (provided) => provided);
-        return callback(database);
-      }, options);
-    } catch (error) {
-      if (!connection?.mayRepeatMigration || attemptCount === MAX_MIGRATOR_ATTEMPT_COUNT) throw error;
-    }
-  }
-}
 
 export class LazypageDialect {
   constructor(source, { mode = DEFAULT_MODE, retry = undefined } = {}) {
