@@ -14,6 +14,7 @@ use crate::{
     Client,
     convert::{convert_error, run_blocking},
     load_config,
+    refusals::record_warning,
     replica::Replica,
     source::ReplicaSource,
 };
@@ -34,7 +35,7 @@ fn get_shared_parts(config: &ClientConfig) -> Result<(ReplicaPool, Arc<dyn Trans
     std::mem::forget(state.take_if(|state| state.process_id != process_id));
     let ProcessState { pool, transports, .. } = state.get_or_insert_with(|| ProcessState {
         process_id,
-        pool: ReplicaPool::new(PoolOptions::default()),
+        pool: ReplicaPool::new(PoolOptions::default()).with_warning_observer(record_warning),
         transports: Vec::new(),
     });
     let key = ClientConfig { token: String::new(), ..config.clone() };

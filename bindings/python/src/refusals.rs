@@ -1,4 +1,5 @@
 //! Logs the refused writes that an automatic sync has found, since no caller receives its report.
+//! The pool's warnings use the same queue.
 
 use std::{
     collections::HashSet,
@@ -38,6 +39,16 @@ pub fn record_refusal(volume: &str, id: TransactionId, error: &Error) {
             "queued write {id} to volume {volume:?} has failed, and stays in the outbox, where \
              replica.list_outbox() shows it: {error}"
         ));
+        HAS_MESSAGES.store(true, SeqCst);
+    }
+}
+
+/// Queues a warning of the pool. It may run on the pool's thread.
+pub fn record_warning(message: &str) {
+    let Some(mut log) = LOG.try_lock_for(LOCK_TIMEOUT) else { return };
+    let log = log.get_or_insert_default();
+    if log.messages.len() < MAX_MESSAGE_COUNT {
+        log.messages.push(message.to_owned());
         HAS_MESSAGES.store(true, SeqCst);
     }
 }

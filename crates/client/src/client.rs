@@ -1,6 +1,10 @@
 //! The connection to a cluster, shared by any number of replicas.
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
@@ -28,6 +32,9 @@ pub type TokenRefresher = Arc<dyn Fn() -> Result<String> + Send + Sync>;
 /// Receives the volume, the id and the error of a failed write. It must not call the replica.
 pub type RefusalObserver = Arc<dyn Fn(&str, TransactionId, &Error) + Send + Sync>;
 
+/// Runs on the thread that has replaced the token, so it must not call a replica.
+pub(crate) type TokenObserver = dyn Fn() + Send + Sync;
+
 /// When a read returns the rows that the server has computed, before their pages have arrived.
 ///
 /// The pages still arrive. Going offline and closing the replica wait for them.
@@ -51,6 +58,7 @@ pub struct Client {
     early_rows: EarlyRows,
     pub(crate) predicts_reads: bool,
     token: Arc<Mutex<Token>>,
+    token_observers: Arc<Mutex<Vec<Weak<TokenObserver>>>>,
     refresher: Option<Arc<Mutex<TokenRefresher>>>,
     pub(crate) refusal_observer: Option<RefusalObserver>,
 }
@@ -100,6 +108,7 @@ impl Client {
             early_rows,
             predicts_reads: true,
             token,
+            token_observers: Arc::default(),
             refresher: None,
             refusal_observer: None,
         }
@@ -146,6 +155,16 @@ impl Client {
     /// Replaces the token of this client, its clones and their replicas.
     pub fn set_token(&self, token: &str) {
         *self.token.lock() = Token::parse(token);
+        let observers = self.token_observers.lock().clone();
+        observers.iter().filter_map(Weak::upgrade).for_each(|observer| observer());
+    }
+
+    /// Calls `observer` after each replacement of the token, until it is dropped.
+    #[cfg(feature = "native")]
+    pub(crate) fn add_token_observer(&self, observer: &Arc<TokenObserver>) {
+        let mut observers = self.token_observers.lock();
+        observers.retain(|other| other.strong_count() > 0);
+        observers.push(Arc::downgrade(observer));
     }
 
     /// Closes all connections, for example after a change of network. Calls connect again.

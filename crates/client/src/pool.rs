@@ -1,14 +1,15 @@
 //! The replicas of a server: more than fit its descriptors, in directories that its processes share.
 //!
 //! A replica is either open, with its lock and all its files, or closed. It is closed only while the
-//! pool has its last handle. `entry` has those transitions, `slots` and `owner` the layout on disk, and
-//! `sweeper` the background thread.
+//! pool has its last handle. `entry` has those transitions, `slots` and `owner` the layout on disk,
+//! `sweeper` the background thread, and `warnings` the report of writes that a token may not upload.
 
 mod entry;
 mod history;
 mod owner;
 mod slots;
 mod sweeper;
+mod warnings;
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
@@ -23,6 +24,7 @@ use self::{
     entry::{Entry, EntryState},
     owner::Owner,
     sweeper::{RunningUpload, Sweeper},
+    warnings::WarningLog,
 };
 use crate::{Client, MemoryStore, Replica, ReplicaOptions};
 
@@ -70,6 +72,7 @@ struct Pool {
     locking_entries: Mutex<Vec<Weak<Entry>>>,
     sweeper: Mutex<Sweeper>,
     running_upload: RunningUpload,
+    warning_log: Mutex<WarningLog>,
 }
 
 /// A replica of a [`ReplicaPool`], which may be closed between uses. Clones share it.
@@ -88,7 +91,16 @@ impl ReplicaPool {
             locking_entries,
             sweeper,
             running_upload,
+            warning_log: Mutex::default(),
         }))
+    }
+
+    /// Sets the callback that gets a warning when the pool skips queued writes, because their token had
+    /// another device name or other rights. The default prints it to standard error. `observer` may run
+    /// on the pool's thread, and must not call the pool.
+    pub fn with_warning_observer(self, observer: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        self.0.warning_log.lock().observer = Some(Arc::new(observer));
+        self
     }
 
     /// Opens the replica of `volume` at `location`, without using the network. In a shared location it

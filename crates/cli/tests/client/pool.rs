@@ -180,3 +180,61 @@ fn opener_takes_over_the_outbox_that_its_own_sweeper_is_uploading() {
     let pooled = open_shared(&pool, &client, &volume, directory.path());
     assert_eq!(pooled.acquire_replica().unwrap().get_status().queued_write_count, 1);
 }
+
+#[test]
+fn skipped_write_of_another_owner_is_reported_once() {
+    // An opener skips the slot, or only the sweeper finds it.
+    for opens_first in [false, true] {
+        let (volume, directory) = (Volume::create(SCHEMA_SQL), tempfile::tempdir().unwrap());
+        let [ana, ben] = ["ana", "ben"].map(|name| create_client(&volume, name, Access::Write).0);
+        let (sender, warnings) = std::sync::mpsc::channel();
+        let pool = create_pool(if opens_first { FAST_SWEEP } else { NO_SWEEP })
+            .with_warning_observer(move |message| drop(sender.send(message.to_owned())));
+        let open_other = || open_shared(&pool, &ben, &volume, directory.path());
+
+        let pooled = open_shared(&create_pool(NO_SWEEP), &ana, &volume, directory.path());
+        pooled.acquire_replica().unwrap().sync().unwrap();
+        queue_note(&pooled.acquire_replica().unwrap(), 1);
+        let _earlier = opens_first.then(open_other);
+        pooled.close();
+        let _later = (!opens_first).then(open_other);
+
+        let warning = warnings.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert!(warning.contains("1 queued write(s) of device \"ana\""), "{warning}");
+        assert!(warning.contains(&format!("lazypage sync {}", volume.name)), "{warning}");
+        let replica = open_other().acquire_replica().unwrap();
+        replica.sync().unwrap();
+        assert_eq!(read_notes(&replica), BTreeSet::new());
+        assert_eq!(warnings.try_recv().ok(), None);
+    }
+}
+
+#[test]
+fn owner_file_follows_the_token_while_the_replica_is_open() {
+    let (volume, directory) = (Volume::create(SCHEMA_SQL), tempfile::tempdir().unwrap());
+    let (client, _) = create_client(&volume, "first", Access::Write);
+    let pool = create_pool(NO_SWEEP);
+    let set_device = |device| {
+        let token = volume.cluster.issue_token(device, &["*"], Access::Write, NO_SWEEP).unwrap();
+        client.set_token(&token);
+    };
+    let assert_owner = |device: &str| {
+        let owner = std::fs::read_to_string(directory.path().join("lazypage-owner")).unwrap();
+        assert!(owner.contains(&format!("\"device\":{device:?}")), "{owner}");
+    };
+    let pooled = open_shared(&pool, &client, &volume, directory.path());
+    pooled.acquire_replica().unwrap().sync().unwrap();
+    set_device("second");
+    assert_owner("second");
+
+    // The replica keeps its lock while it is closed.
+    queue_note(&pooled.acquire_replica().unwrap(), 1);
+    close_idle_replicas(&pool, &client);
+    set_device("third");
+    pooled.acquire_replica().unwrap();
+    assert_owner("third");
+
+    pooled.close();
+    set_device("fourth");
+    assert_owner("third");
+}

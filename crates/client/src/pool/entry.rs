@@ -13,7 +13,7 @@ use lazypage_core::{ErrorKind, Result, bail, error};
 use parking_lot::Mutex;
 
 use super::{Pool, ReplicaLocation, history::HistoryPosition, owner::Owner, slots};
-use crate::{Client, FileStore, Replica, ReplicaOptions};
+use crate::{Client, FileStore, Replica, ReplicaOptions, client::TokenObserver};
 
 /// For each replica that may be open, this many closed ones may keep their lock only for refused writes.
 const KEPT_LOCKS_PER_OPEN_REPLICA: usize = 2;
@@ -44,6 +44,8 @@ pub(super) struct OpenSlot {
     pub directory: PathBuf,
     /// It holds the lock of `directory`.
     store: Arc<FileStore>,
+    /// It keeps the owner file equal to the client's token.
+    token_observer: Option<Arc<TokenObserver>>,
 }
 
 pub(super) struct ClosedSlot {
@@ -75,7 +77,9 @@ impl Entry {
                 Ok((open, Ok(())))
             }),
         };
-        let (open, history_result) = result.inspect_err(|_| self.pool.remove_open_entry(self))?;
+        let (mut open, history_result) =
+            result.inspect_err(|_| self.pool.remove_open_entry(self))?;
+        open.token_observer = self.register_token_observer(&open);
         let replica = open.replica.clone();
         *state = EntryState::Open(open);
         self.pool.remove_locking_entry(self);
@@ -86,7 +90,7 @@ impl Entry {
         let store = store.map_or_else(|| self.pool.lock_slot(directory, &self.client), Ok)?;
         let replica =
             self.client.open_replica_in(&self.volume, store.clone(), self.options.clone())?;
-        Ok(OpenSlot { replica, directory: directory.to_owned(), store })
+        Ok(OpenSlot { replica, directory: directory.to_owned(), store, token_observer: None })
     }
 
     /// Opens the first candidate that no process has open, and that has no write of another owner.
@@ -108,7 +112,9 @@ impl Entry {
                 Err(_) => Some(false),
             };
             match result {
-                Ok(open) if !is_owned.unwrap_or(is_named) && slots::has_write(&open.replica) => {}
+                Ok(open) if !is_owned.unwrap_or(is_named) && slots::has_write(&open.replica) => {
+                    self.pool.warn_of_skipped_writes(&slot, &open.replica);
+                }
                 Err(_) if is_owned == Some(false) && !is_named => {}
                 result => return result,
             }
@@ -157,8 +163,33 @@ impl Entry {
         if is_shared { slots::mark_slot(directory) } else { Ok(()) }
     }
 
-    /// Records the rights of a token that was refreshed while `open` was open. After a failure, the
-    /// writes keep the owner that has queued them.
+    /// Records the owner of `open` now and at each replacement of the token, since a killed process
+    /// closes nothing. Returns `None` for an exclusive directory that has another owner.
+    fn register_token_observer(&self, open: &OpenSlot) -> Option<Arc<TokenObserver>> {
+        let is_own = || {
+            let owner = Owner::read_file(&open.directory).ok().flatten();
+            owner.is_some_and(|owner| owner.permits_upload(&self.client))
+        };
+        if !self.location.is_shared() && !is_own() {
+            return None;
+        }
+        let (client, volume) = (self.client.clone(), self.volume.clone());
+        let (directory, process_id) = (open.directory.clone(), self.pool.process_id);
+        // The mutex orders concurrent replacements, and the store keeps `directory` locked.
+        let store = Mutex::new(open.store.clone());
+        let observer: Arc<TokenObserver> = Arc::new(move || {
+            if std::process::id() == process_id {
+                let _guard = store.lock();
+                let _ = Owner::from_client(&client, &volume).write_file(&directory);
+            }
+        });
+        self.client.add_token_observer(&observer);
+        observer();
+        Some(observer)
+    }
+
+    /// Repeats a write of the owner file that the token observer could not complete. After another
+    /// failure, the writes keep their earlier owner.
     fn update_owner(&self, open: &OpenSlot) {
         if self.pool.is_in_own_process() && slots::has_write(&open.replica) {
             let _ = self.record_owner(open);

@@ -62,6 +62,8 @@ struct UploadState {
 pub(super) struct Sweeper {
     /// By location, device, rights and volume.
     openers: BTreeMap<(ReplicaLocation, Option<String>, String, String), Opener>,
+    /// The slots that the last sweep has inspected, and for whose owner it had no token.
+    skipped_slots: BTreeSet<PathBuf>,
     has_thread: bool,
 }
 
@@ -176,6 +178,7 @@ impl Pool {
     fn upload_abandoned_outboxes(&self) {
         let locations =
             BTreeSet::from_iter(self.sweeper.lock().openers.keys().map(|key| key.0.clone()));
+        let skipped_slots = std::mem::take(&mut self.sweeper.lock().skipped_slots);
         for location in locations {
             if !location.get_path().exists() {
                 self.sweeper.lock().openers.retain(|key, _| key.0 != location);
@@ -184,18 +187,47 @@ impl Pool {
                 // The slot of a running process is locked. After any failure, the next sweep tries again.
                 let upload = UploadState { slot: slot.clone(), engine: Weak::new() };
                 *self.running_upload.state.lock() = Some(upload);
-                let _ = self.upload_outbox(&location, &slot);
+                let _ = self.upload_outbox(&location, &slot, skipped_slots.contains(&slot));
                 *self.running_upload.state.lock() = None;
                 self.running_upload.end.notify_all();
             }
         }
     }
 
-    fn upload_outbox(&self, location: &ReplicaLocation, slot: &Path) -> Result<()> {
+    /// Warns of the undecided writes in `slot`, for whose `owner` the pool has no token.
+    fn inspect_skipped_slot(
+        &self,
+        location: &ReplicaLocation,
+        slot: &Path,
+        owner: &Owner,
+        store: Arc<FileStore>,
+    ) -> Result<()> {
+        let opener = (self.sweeper.lock().openers.iter())
+            .find_map(|(key, opener)| (key.0 == *location).then(|| opener.clone()));
+        let Some(Opener { client, options, .. }) = opener else { return Ok(()) };
+        let replica = client.open_replica_in(&owner.volume, store, options)?;
+        replica.set_offline(true);
+        self.warn_of_skipped_writes(slot, &replica);
+        Ok(())
+    }
+
+    fn upload_outbox(
+        &self,
+        location: &ReplicaLocation,
+        slot: &Path,
+        is_inspected: bool,
+    ) -> Result<()> {
         let store = Arc::new(FileStore::open(slot)?);
         // Only under the lock does the owner describe the outbox.
         let Some(owner) = Owner::read_file(slot)? else { return Ok(()) };
         let openers = self.sweeper.lock().list_openers(location, &owner);
+        if openers.is_empty() {
+            if !is_inspected {
+                self.inspect_skipped_slot(location, slot, &owner, store)?;
+            }
+            self.sweeper.lock().skipped_slots.insert(slot.to_owned());
+            return Ok(());
+        }
         for Opener { client, options, .. } in openers {
             let replica = client.open_replica_in(&owner.volume, store.clone(), options)?;
             if let Some(upload) = &mut *self.running_upload.state.lock() {
