@@ -12,11 +12,14 @@ failed one. The older value then replaced the newer one (K526, K527). That happe
   One map serves all failed writes. A resolution adds the cells of the queued writes.
 - The rebase lists a superseded cell with `mine` equal to `theirs`, and leaves its assignment out. A REPLACE stores the current value.
   A final check refuses any resolved write that still changes such a cell.
-- A blocked `script` write keeps an assignment that depends on the cell's current value, such as an increment. The rebase runs that
-  statement twice: a second run that changes the cell again shows the dependence.
+- A blocked `script` write keeps an assignment that depends on the cell's current value, such as an increment. It does if its expression
+  names its own column outside a subquery (K731). Otherwise the rebase runs the statement twice: a second run that changes the cell again shows it too.
+- A newer write whose expression names its own column only *modifies* the cell (K733). The map has the complement of the cell's hash for it.
+  The conflict then lists both values, and `mine` stores the older one. Such a write that leaves the cell unchanged does not count.
+- A column that is only the fallback of an outermost `coalesce`, `ifnull`, `iif` or `CASE` is no input. That expression assigns a value if it changes the cell.
 - `retry_write` fails if the server would apply the older value. The server itself refuses a `checked` write, unless the newer write has
   restored the value that the older one expects. The map therefore also has a hash of each value. A `script` write that may overlap runs on the
-  device first, so that an increment or an edit of another row is still retried.
+  device first, so that an increment or an edit of another row is still retried. A script that searches may overlap in any row (K736).
 - A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
   One that was sent before the failure needs no run: it commits only if it does not depend on the failed write. The first version counted it
   as unknown, and so refused `mine` after any wake in which the server had recorded two edits of one column.
@@ -40,6 +43,9 @@ None of these was built.
 - A newer `script` write counts with the cells of its run on the device.
 - A replica of release 0.4.0 has not stored the cells of its earlier commits.
 - A form that saves all columns supersedes all of them.
+- The expressions of a newer write's triggers are not parsed. Neither is a value that the application has computed. Both count as chosen values.
+- A blocked `script` write that reads its column only in a subquery, and whose second run changes nothing, counts as a constant.
+- A released `script` write that searches is checked on the device's snapshot. A commit before its upload can make it reach a row with a newer value.
 
 ## Cost
 Without a failed write: a few comparisons of counters for each write. Beside one, an overlapping write that lacks pages fetches them before it is sent.

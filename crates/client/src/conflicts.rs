@@ -29,9 +29,14 @@ impl Replica {
         if find_write()?.is_none() {
             return Ok(false);
         }
-        self.record_superseding_writes()?;
-        let Some(write) = find_write()? else { return Ok(false) };
-        keeps_newer_values(&mut ScratchSessions::open(self)?, &write)
+        let verify_run = || {
+            self.record_superseding_writes()?;
+            let Some(write) = find_write()? else { return Ok(false) };
+            keeps_newer_values(&mut ScratchSessions::open(self)?, &write)
+        };
+        // The snapshot may lack the commit that has removed the cause of the refusal.
+        let is_offline = self.engine.lock_current().is_offline;
+        Ok(verify_run()? || (!is_offline && self.engine.try_sync_briefly() && verify_run()?))
     }
 
     /// Returns the writes that `collect` selects, after a sync if the snapshot may precede their

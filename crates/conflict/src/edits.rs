@@ -37,6 +37,8 @@ pub(super) struct EditedRow {
     pub is_superseded: bool,
     /// The columns that keep their current values, because a newer write has assigned them.
     pub superseded_names: BTreeSet<String>,
+    /// The columns that conflict because a newer write has derived their values from the current ones.
+    pub modified_names: BTreeSet<String>,
     /// Its key is the one before the write.
     pub row: RowConflict,
     /// Its key in the conflict, which an earlier write may have changed. It has none if it has taken
@@ -87,6 +89,7 @@ impl EditedRow {
             column.theirs != *expected
                 || (self.row.is_replaced && column.theirs != column.mine)
                 || self.superseded_names.contains(&column.name)
+                || self.modified_names.contains(&column.name)
                 || is_listed(&column.name)
         });
         row.is_inserted_by_them = self.is_inserted || row.is_replaced;
@@ -126,6 +129,7 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
                 has_vacated_key: vacated_keys.contains(&identity),
                 is_superseded: false,
                 superseded_names: BTreeSet::new(),
+                modified_names: BTreeSet::new(),
                 row,
                 listed_key: Some(change.key.clone()),
                 new_key: None,

@@ -1,13 +1,18 @@
 //! Remembers the cells that the device assigns while one of its earlier writes has failed.
 //!
 //! A retry or a resolution queues the failed write last, after those newer writes. An assignment of
-//! the failed write is *superseded* if a newer write has assigned the same cell.
+//! the failed write is *superseded* if a newer write has assigned the same cell. A newer write that
+//! derives the value from the current one only *modifies* the cell, so the application has to choose.
 //!
 //! Invariant: only a force applies a superseded assignment. A newer write whose changes are not
 //! known may have assigned every column that its SQL can write.
 
+mod expressions;
+
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use expressions::Dependence;
+use expressions::SetClauses;
 use lazypage_core::{
     Result, TransactionId, error,
     script::{
@@ -34,6 +39,53 @@ fn hash_encoding(value: &impl Serialize) -> u64 {
 /// Replicas store these hashes, so the function must never change.
 pub fn compute_cell_hash(table: &str, key: &[(String, Value)], column: &str) -> u64 {
     hash_encoding(&(table, key, column))
+}
+
+/// Returns the hash that stands for a modification of the cell with this [`compute_cell_hash`].
+pub fn compute_modification_hash(cell_hash: u64) -> u64 {
+    !cell_hash
+}
+
+/// Finds the [`Dependence`] of the cells that one script updates. It parses each statement once.
+pub struct ScriptDependences<'a> {
+    script: &'a Script,
+    clauses: BTreeMap<u32, SetClauses>,
+}
+
+impl<'a> ScriptDependences<'a> {
+    /// Creates it for the changes of `script`.
+    pub fn new(script: &'a Script) -> Self {
+        Self { script, clauses: BTreeMap::new() }
+    }
+
+    /// Returns how the statement of `change` uses the current value of `column`.
+    pub fn find_dependence(&mut self, change: &RowChange, column: &str) -> Dependence {
+        let statement = self.script.statements.get(change.statement_index as usize);
+        let Some(statement) = statement.filter(|_| change.kind == RowChangeKind::Update) else {
+            return Dependence::Independent;
+        };
+        let clauses = self.clauses.entry(change.statement_index);
+        clauses.or_insert_with(|| SetClauses::parse_sql(&statement.sql)).get_dependence(column)
+    }
+
+    /// Returns the hash under which `cell` of `change` counts against older writes: that of the cell,
+    /// that of its modification, or none if the write has only kept the current value.
+    pub fn find_assignment_hash(
+        &mut self,
+        change: &RowChange,
+        (name, old, new): &(String, Value, Value),
+        accesses: &ScriptAccesses,
+    ) -> Option<u64> {
+        let hash = compute_cell_hash(&change.table, &change.key, name);
+        let may_be_read = || accesses.may_read_column(hash_name(&change.table), hash_name(name));
+        match self.find_dependence(change, name) {
+            Dependence::Independent => Some(hash),
+            Dependence::Possible if !may_be_read() => Some(hash),
+            _ if old == new => None,
+            Dependence::Fallback => Some(hash),
+            Dependence::Possible | Dependence::Certain => Some(compute_modification_hash(hash)),
+        }
+    }
 }
 
 /// Iterates over the cells that `change` assigns. A trigger, a view or a virtual table also stores
@@ -97,7 +149,7 @@ impl WriteOrder {
 /// What some writes have assigned, each item with the order of the last write that has.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Assignments {
-    /// By [`compute_cell_hash`], each with the hash of its new value.
+    /// By [`ScriptDependences::find_assignment_hash`], each with the hash of its new value.
     cells: BTreeMap<u64, (WriteOrder, u64)>,
     /// The columns of `cells`.
     columns: BTreeMap<TableAccess, WriteOrder>,
@@ -123,15 +175,22 @@ impl Assignments {
         };
         // The run of a `script` write on the server can change less than its run on the device.
         let effects = entry.get_committed_effects().filter(|_| entry.mode == WriteMode::Script);
+        let mut dependences = ScriptDependences::new(script);
         for change in script.write_set.iterate_changes().filter(|it| has_shared_key(script, it)) {
             let table = hash_name(&change.table);
             if effects.is_some_and(|effects| effects.tables.iter().all(|it| it.table != table)) {
                 continue;
             }
-            let cells = iterate_assigned_cells(change).map(|(name, _, new)| (name.as_str(), new));
-            let existence = (change.kind != RowChangeKind::Update).then_some(("", &Value::Null));
-            for (name, value) in cells.chain(existence) {
-                let hash = compute_cell_hash(&change.table, &change.key, name);
+            let existence = (change.kind != RowChangeKind::Update).then_some((
+                String::new(),
+                Value::Null,
+                Value::Null,
+            ));
+            for cell @ (name, _, value) in iterate_assigned_cells(change).chain(&existence) {
+                let Some(hash) = dependences.find_assignment_hash(change, cell, &entry.accesses)
+                else {
+                    continue;
+                };
                 self.add_cell(hash, (order, hash_encoding(&value.to_abbreviated())));
                 let column = (table, TablePart::Column(hash_name(name)));
                 self.columns.entry(column).or_default().advance_to(order);
@@ -192,7 +251,7 @@ impl NewerAssignments {
         order.follows(self.order).then_some(*value_hash)
     }
 
-    /// Returns whether a newer write has assigned the cell with this [`compute_cell_hash`].
+    /// Returns whether a newer write has this [`ScriptDependences::find_assignment_hash`].
     pub fn contains_cell(&self, cell_hash: u64) -> bool {
         self.find_value_hash(cell_hash).is_some()
     }
@@ -225,7 +284,8 @@ impl NewerAssignments {
             iterate_assigned_cells(change).any(|(name, old, _)| {
                 let hash = compute_cell_hash(&change.table, &change.key, name);
                 // The server refuses a checked write unless the cell has the value `old`.
-                self.find_value_hash(hash).is_some_and(|value_hash| {
+                let hashes = [hash, compute_modification_hash(hash)].into_iter();
+                hashes.filter_map(|hash| self.find_value_hash(hash)).any(|value_hash| {
                     is_unchecked || value_hash == hash_encoding(&old.to_abbreviated())
                 })
             })
@@ -237,6 +297,19 @@ impl NewerAssignments {
             || (is_unchecked
                 && !has_all_primary_changes(script)
                 && self.overlaps_parts(&self.assignments.columns, &entry.accesses))
+            || (is_unchecked && self.may_be_reached_by_search(&entry.accesses))
+    }
+
+    /// Returns whether a write with `accesses` can change one of them in a row that its recording lacks.
+    fn may_be_reached_by_search(&self, accesses: &ScriptAccesses) -> bool {
+        let columns = &self.assignments.columns;
+        let (ScriptAccesses::Listed { written, .. }, Some((searched, _))) =
+            (accesses, accesses.get_inputs())
+        else {
+            return self.overlaps_parts(columns, accesses);
+        };
+        let changed = written.iter().copied().filter(|(_, part)| *part != TablePart::NewRows);
+        !searched.is_empty() && self.overlaps_parts(columns, &create_write_accesses(changed))
     }
 }
 

@@ -49,7 +49,10 @@ mod void_values;
 mod window;
 mod working_set;
 
-pub use assignments::{NewerAssignments, compute_cell_hash, iterate_assigned_cells};
+pub use assignments::{
+    Dependence, NewerAssignments, ScriptDependences, compute_cell_hash, compute_modification_hash,
+    iterate_assigned_cells,
+};
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;

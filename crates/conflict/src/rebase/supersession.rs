@@ -1,15 +1,19 @@
 //! Leaves out the assignments that a newer write of the same device has superseded.
 //!
 //! Invariant: a resolved write changes such a cell only if the resolution supplies its value, or if
-//! the write derives the new value from the current one.
+//! the write derives the new value from the current one. It changes a cell that a newer write has
+//! only modified if the conflict lists both values.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Result, error,
-    script::{RowChange, RowChangeKind, RowRole, Script, Statement, Value},
+    script::{RowChange, RowChangeKind, RowRole, Script, ScriptAccesses, Statement, Value},
 };
-use lazypage_replica::{FailedWrite, WriteMode, iterate_assigned_cells};
+use lazypage_replica::{
+    Dependence, FailedWrite, ScriptDependences, WriteMode, compute_modification_hash,
+    iterate_assigned_cells,
+};
 
 use super::{Rebase, RebasedWrite, is_page_miss};
 use crate::{
@@ -27,7 +31,7 @@ const MAX_REPEATED_STATEMENT_COUNT: usize = 64;
 /// The state of a rebase that decides which cells are superseded.
 #[derive(Default)]
 pub(super) struct Supersession {
-    /// By cell: the highest [`FailedWrite::first_sequence`] of the rebased writes that assign it. A
+    /// By assignment hash: the highest [`FailedWrite::first_sequence`] of the rebased writes that assign it. A
     /// retry can have moved an older write behind them.
     first_sequences: BTreeMap<u64, u64>,
     /// The cells that the current write may change even if a newer write has assigned them.
@@ -69,29 +73,51 @@ impl Supersession {
 
     /// Ends `write`, which has the stored recording `original`, and has run.
     pub fn end_write(&mut self, write: &FailedWrite, original: &Recording) {
-        for hash in iterate_cell_hashes(original) {
-            let first_sequence = self.first_sequences.entry(hash).or_default();
-            *first_sequence = write.first_sequence.max(*first_sequence);
+        let mut dependences = ScriptDependences::new(&original.script);
+        for (change, cell) in iterate_own_cells(original) {
+            if let Some(hash) =
+                dependences.find_assignment_hash(change, cell, &ScriptAccesses::Unknown)
+            {
+                let first_sequence = self.first_sequences.entry(hash).or_default();
+                *first_sequence = write.first_sequence.max(*first_sequence);
+            }
         }
     }
 
+    fn has_newer_assignment(&self, write: &FailedWrite, assignment_hash: u64) -> bool {
+        let first_sequence = self.first_sequences.get(&assignment_hash);
+        write.newer_assignments.contains_cell(assignment_hash)
+            || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence)
+    }
+
     fn is_superseded(&self, write: &FailedWrite, cell_hash: u64) -> bool {
-        let first_sequence = self.first_sequences.get(&cell_hash);
-        (write.newer_assignments.contains_cell(cell_hash)
-            || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence))
+        self.has_newer_assignment(write, cell_hash) && !self.exempt_cells.contains(&cell_hash)
+    }
+
+    /// Returns whether a newer write has derived the value of the cell from the current one.
+    fn is_modified(&self, write: &FailedWrite, cell_hash: u64) -> bool {
+        self.has_newer_assignment(write, compute_modification_hash(cell_hash))
             && !self.exempt_cells.contains(&cell_hash)
     }
 
-    /// Returns whether `recording` of `write` assigns a superseded cell.
+    /// Returns whether `recording` of `write` assigns a superseded or modified cell.
     pub fn has_superseded_cell(&self, write: &FailedWrite, recording: &Recording) -> bool {
-        iterate_cell_hashes(recording).any(|hash| self.is_superseded(write, hash))
+        iterate_cell_hashes(recording)
+            .any(|hash| self.is_superseded(write, hash) || self.is_modified(write, hash))
     }
 }
 
-/// Iterates over the hashes of the cells that the statements of `recording` assign themselves.
-pub(super) fn iterate_cell_hashes(recording: &Recording) -> impl Iterator<Item = u64> {
+/// Iterates over the cells that the statements of `recording` assign themselves.
+fn iterate_own_cells(
+    recording: &Recording,
+) -> impl Iterator<Item = (&RowChange, &(String, Value, Value))> {
     let changes = iterate_primary_changes(recording).filter(|it| it.assigned_rowid.is_none());
-    changes.flat_map(|change| iterate_assigned_cells(change).map(|cell| hash_cell(change, &cell.0)))
+    changes.flat_map(|change| iterate_assigned_cells(change).map(move |cell| (change, cell)))
+}
+
+/// Iterates over the hashes of [`iterate_own_cells`].
+pub(super) fn iterate_cell_hashes(recording: &Recording) -> impl Iterator<Item = u64> {
+    iterate_own_cells(recording).map(|(change, cell)| hash_cell(change, &cell.0))
 }
 
 /// Returns `script` up to statement `index`, followed by that statement again and the queries that it
@@ -133,14 +159,27 @@ pub fn keeps_newer_values(database: &mut dyn ScratchDatabase, write: &FailedWrit
 
 impl Rebase<'_, '_> {
     /// Exempts the cells whose new values the unchecked `write` derives from their current ones, as in
-    /// `SET count = count + 1`. A second run of the statement changes such a cell again. `current` is
-    /// the recording of `write` on the rebased state.
+    /// `SET count = count + 1`. Either the expression reads its own column, or a second run of the
+    /// statement changes the cell again. `current` is the recording of `write` on the rebased state.
     pub(super) fn exempt_relative_cells(
         &mut self,
         write: &FailedWrite,
         current: &Recording,
     ) -> Result<()> {
         let (state, mut indexes) = (&mut self.supersession, BTreeSet::new());
+        let mut dependences = ScriptDependences::new(&current.script);
+        // A cell is not relative if another statement of the write replaces its value.
+        let (mut relative_cells, mut replaced_cells) = (BTreeSet::new(), BTreeSet::new());
+        for (change, (name, old, new)) in iterate_own_cells(current) {
+            let (hash, dependence) =
+                (hash_cell(change, name), dependences.find_dependence(change, name));
+            match dependence {
+                Dependence::Certain => relative_cells.insert(hash),
+                Dependence::Fallback if old == new => relative_cells.insert(hash),
+                _ => replaced_cells.insert(hash),
+            };
+        }
+        state.exempt_cells.extend(relative_cells.difference(&replaced_cells));
         for change in iterate_primary_changes(current).filter(|it| it.kind == RowChangeKind::Update)
         {
             for (name, old, new) in iterate_assigned_cells(change) {
@@ -149,6 +188,7 @@ impl Rebase<'_, '_> {
                 if recorded.is_some_and(|recorded| is_same_increment([old, new], recorded)) {
                     state.exempt_cells.insert(hash);
                 } else if state.is_superseded(write, hash)
+                    || state.is_modified(write, hash)
                     || write.newer_assignments.may_contain_column(&change.table, name)
                 {
                     indexes.insert(change.statement_index as usize);
@@ -181,7 +221,7 @@ impl Rebase<'_, '_> {
         }
     }
 
-    /// Marks the superseded cells of `edited_rows`, and gives them their current values.
+    /// Marks the superseded and the modified cells of `edited_rows`. The former get their current values.
     pub(super) fn mark_superseded_cells(
         &mut self,
         write: &FailedWrite,
@@ -211,6 +251,12 @@ impl Rebase<'_, '_> {
                 {
                     column.mine = column.theirs.clone();
                     edited.superseded_names.insert(column.name.clone());
+                } else if is_update
+                    && column.mine != column.theirs
+                    && (self.supersession)
+                        .is_modified(write, compute_cell_hash(table, key, &column.name))
+                {
+                    edited.modified_names.insert(column.name.clone());
                 }
             }
         }
@@ -278,7 +324,12 @@ impl Rebase<'_, '_> {
                     && !self.history.written.contains(&hash)
                     && !state.exempt_cells.contains(&hash)
                     && write.newer_assignments.may_contain_column(&row.table, name);
-                if may_be_newer || state.is_superseded(write, hash) {
+                let listed = self.choice.and_then(|it| it.find_assigned_row(&row.table, &row.key));
+                // The expectations of any other write already make its conflict list the cell.
+                let is_unlisted = write.is_unchecked()
+                    && state.is_modified(write, hash)
+                    && listed.is_none_or(|(listed, _)| listed.find_column(name).is_none());
+                if may_be_newer || is_unlisted || state.is_superseded(write, hash) {
                     let error = error!(
                         InvalidArgument,
                         "write {} would overwrite {}.{name}, which a later write of this device may \

@@ -104,6 +104,10 @@ fn script_that_derives_a_value_from_the_current_one_is_kept() {
         ("value + 1", "5", 6.into()),
         ("value || 'x'", "'y'", "yx".into()),
         ("hex(randomblob(8))", "'y'", "y".into()),
+        ("max(value, 8)", "max(value, 6)", 8.into()),
+        ("json_set(value, '$.a', 1)", "'{}'", r#"{"a":1}"#.into()),
+        ("coalesce('x', value)", "'y'", "y".into()),
+        ("'x'", "coalesce('y', value)", "y".into()),
     ] {
         let (volume, device) = block_write(&format_update(older_value), WriteMode::Script);
         let options = create_options(WriteMode::Script);
@@ -111,6 +115,39 @@ fn script_that_derives_a_value_from_the_current_one_is_kept() {
         resolve_and_sync(&device, &Resolution::KeepMine);
         let value = get_head_value(&volume, "SELECT value FROM setting WHERE name = 'count'");
         assert_eq!(value, expected, "{older_value}");
+    }
+}
+
+#[test]
+fn newer_write_that_reads_the_value_does_not_supersede_the_older_one() {
+    let format_update = |value: &str| ASSIGNMENTS[0].replace("$value", value);
+    // Each expression has its result, if that differs from the committed value.
+    let expressions = [
+        ("coalesce(NULL, value)", None),
+        ("replace(value, 'x', 'y')", None),
+        ("value || '!'", Some("base!")),
+        ("(SELECT upper(value))", Some("BASE")),
+    ];
+    let resolutions = [Resolution::KeepMine, Resolution::KeepTheirs];
+    for (expression, newer_value) in expressions {
+        for mode in [WriteMode::Checked, WriteMode::Script] {
+            for resolution in &resolutions {
+                let context = format!("{expression}, {mode:?}, {resolution:?}");
+                let (volume, device) = block_write(&format_update("'older'"), mode);
+                device.execute(&format_update(expression), &[], &WriteOptions::default()).unwrap();
+                let conflict = get_only_conflict(&device);
+                let columns = conflict.rows.iter().flat_map(|row| &row.columns);
+                let listed = columns.filter(|column| column.name == "value");
+                let listed = Vec::from_iter(listed.map(|it| (it.mine.clone(), it.theirs.clone())));
+                let expected = newer_value.map(|it| (Value::from("older"), Value::from(it)));
+                assert_eq!(listed, Vec::from_iter(expected), "{context}");
+
+                resolve_and_sync(&device, resolution);
+                let kept_value = newer_value.filter(|_| *resolution == Resolution::KeepTheirs);
+                let expected = kept_value.unwrap_or("older").into();
+                assert_eq!(get_head_value(&volume, VALUE_SQL), expected, "{context}");
+            }
+        }
     }
 }
 
