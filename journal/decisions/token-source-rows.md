@@ -48,3 +48,7 @@ Instructions for one resident read from Python, under callgrind, in the developm
 
 An aggregate pays 150 to 290 instructions for each row. A scan of a covering index now reads the overflow pages of the entries that it
 accepts, since the rowid ends an entry. The program is the same without a token, so that a prefetch reads those pages too.
+
+A `script` write without a token pays too: a count over a join of 500 by 500 rows took 6.9 ms in place of 4.4. With 60 such scripts of 4 million rows each,
+`slow_scripts_of_one_device_leave_the_volume_to_another` then reached the workers' queue timeout of 20 s on a machine with a load of about 100. That test is unchanged, and now runs alone.
+Skipping the reports where neither a token nor a prefetch needs them is not built.

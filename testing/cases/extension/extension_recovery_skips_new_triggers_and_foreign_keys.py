@@ -1,7 +1,7 @@
 """Input: an offline COMMIT of the extension updates or deletes a job. Meanwhile a migration adds an
 FTS5 index with its triggers, or a table whose foreign key references that job. The application runs
 the recovery of docs/reference/sqlite-extension.md.
-Expected: (C33, W12, W10) a conflict, as for the same SQL in a `checked` write, or a commit after
+Expected: (C33, W12, W10) as for the same SQL in a `checked` write, a conflict, or a commit after
 which the index matches its table and no foreign key is violated.
 bb9feb3: the recovery commits with triggers and foreign keys off. A search for 'pump' returns the
 job 'boiler', a search for 'boiler' nothing, and the invoice has no job.
@@ -40,8 +40,16 @@ CASES = [
 
 cluster = Cluster()
 for name, offline_sql, migration, query in CASES:
-    refusals = cluster.run_race(JOBS_SQL, [offline_sql], None, migration).refusals
-    check_result(f"control: {name}, a `checked` write", refusals, f"{len(refusals)} refusals")
+    volume = cluster.create_volume(JOBS_SQL)
+    device, other_device = (cluster.open_resident_replica(volume) for _ in range(2))
+    device.set_offline(True)
+    device.execute(offline_sql, mode="checked")
+    other_device.execute(migration)
+    device.set_offline(False)
+    # A trigger's write to an index with external content is no conflict, so that write commits.
+    actual = (len(device.sync().conflicts), cluster.read_committed_rows(volume, query))
+    expected = (0, [(1, 0)]) if migration == INDEX_MIGRATION else (1, [(0, 0)])
+    check_result(f"control: {name}, a `checked` write", actual == expected, actual)
     conflicts, rows = run_offline_race(cluster, offline_sql, [migration], query)
     [(is_applied, inconsistent_row_count)] = rows
     actual = f"{len(conflicts)} conflicts, {is_applied=}, {inconsistent_row_count=}"

@@ -1,0 +1,16 @@
+# K765: in an outage, a resident read waits for another connection's commit
+
+Status: open
+
+**Found by** an independent test of the fix of K557. It is a regression against release 0.4.0.
+
+**How it shows.** One connection waits in a commit, and a later write of another has timed out. A third connection's read of a resident row in another table fails with
+`Unavailable` after its timeout. Release 0.4.0 answers in 3 ms.
+
+**Promise.** Reads of resident pages need no network. K557 says that a read waits only if an accepted write follows.
+
+**Cause.** `is_unaccepted` in `crates/client/src/sql/isolation.rs` also requires that a call claims the later entry. So a write that is merely queued counts as accepted.
+
+**Proposed fix.** Wait only if an accepted write, or one of this connection, follows. Otherwise end the view before the awaited write.
+
+**Case.** `python/k765_resident_read_waits_for_other_commit`.
