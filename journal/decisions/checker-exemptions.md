@@ -21,8 +21,8 @@ A model reviewer who had not written the fix replaced all three.
 Each has near misses that must fail: unit tests, or for the promise check five mutations in `mutations.py`.
 
 ## Were the drops right?
-The exact check ran on the product as it was when the seeds failed. `contention` seeds 2, 4, 8, 13 and 14 dropped seven writes.
-Newer writes of the same device explain all seven, so the product was right. In one later run, for example, a write assigned `status` and `hours`
+The exact check ran on the product as it was when the seeds failed. `contention` seeds 2, 4, 8, 13 and 14 and one `sql` seed dropped eight writes.
+Newer writes of the same device explain all eight, so the product was right. In one later run, for example, a write assigned `status` and `hours`
 of job 2, and a later one deleted that job and inserted it again.
 
 ## `has_later_attempt`
