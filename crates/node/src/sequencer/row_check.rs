@@ -179,6 +179,29 @@ impl TokenBasis<'_> {
     }
 }
 
+/// Like [`find_all_fates`], for the `rowids` of a read token, which can outlive the own writes that it
+/// has read. Only the replaced rows are complete.
+async fn find_token_fates(
+    sequencer: &Sequencer,
+    keys: &KeyLookup<'_>,
+    view: &RowView,
+    rowids: &TableRowids,
+) -> Result<BTreeMap<String, FateMap>> {
+    let mut tables = match view.find_uniform_fate(sequencer) {
+        Some(_) => BTreeMap::new(),
+        None => find_all_fates(keys, view, rowids).await?,
+    };
+    for (table, rowids) in rowids {
+        let mut fates = view.find_uncommitted_row_fates(keys, table, rowids).await?;
+        if !fates.is_empty() {
+            let other_fates = tables.remove(table).into_iter().flatten();
+            fates.extend(other_fates.filter(|(_, fate)| matches!(fate, RowFate::Replaced(_))));
+            tables.insert(table.clone(), fates);
+        }
+    }
+    Ok(tables)
+}
+
 /// Returns the conflict of the first query of a read token that has read a replaced row. Each row that
 /// was read in another history counts as replaced, at `Lsn::MAX`.
 pub async fn find_token_conflict(
@@ -195,10 +218,8 @@ pub async fn find_token_conflict(
                 (table.clone(), fates.collect())
             };
             basis.rowids.iter().map(replace_rows).collect()
-        } else if view.find_uniform_fate(sequencer).is_some() {
-            continue;
         } else {
-            find_all_fates(keys, &view, &basis.rowids).await?
+            find_token_fates(sequencer, keys, &view, &basis.rowids).await?
         };
         tables
             .retain(|_, fates| fates.iter().any(|(_, fate)| matches!(fate, RowFate::Replaced(_))));

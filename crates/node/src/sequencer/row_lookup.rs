@@ -11,7 +11,7 @@ use lazypage_core::{
         FateMap, KeyCoverage, KeyEntry, KeyList, KeyPrecision, KeyQuery, KeySource, RowFate,
         RowOrigin, RowSource, RowidSet, TableLineage,
     },
-    wire::WriteRef,
+    wire::{WriteRef, derive_retry_id},
 };
 
 use super::Sequencer;
@@ -19,6 +19,8 @@ use super::Sequencer;
 /// A lookup yields its thread after this many units of work, each below a microsecond. In a volume's
 /// turn, that moves the lookup off the serial path.
 const WORK_PER_YIELD: usize = 20_000;
+/// A write with more refused attempts counts as not committed.
+const MAX_ATTEMPT_COUNT: usize = 256;
 
 /// The key lists of a volume up to its sequencer's head, pending ones included.
 pub struct KeyLookup<'a> {
@@ -79,6 +81,28 @@ impl<'a> KeyLookup<'a> {
         }
         self.record_work(1 + count_memory_bytes(&commit) / 256).await;
         Ok(commit)
+    }
+
+    /// Like [`Self::find_commit`], for the retry or resolution of the refused write `id`.
+    async fn find_retry_commit(
+        &self,
+        mut id: TransactionId,
+        view_lsn: Lsn,
+    ) -> Result<Option<(Lsn, KeyList, RowidSet)>> {
+        let volume_id = self.sequencer.get_head().snapshot.volume_id;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            // The refusal may precede `view_lsn`.
+            let reference = WriteRef { id, created_lsn: None, is_supplied: false };
+            let record = self.sequencer.shard.find_outcome(volume_id, reference).await?.record;
+            if !matches!(record, Some(OutcomeRecord { outcome: Outcome::Refused(_), .. })) {
+                break;
+            }
+            id = derive_retry_id(id);
+            if let Some(commit) = self.find_commit(id, view_lsn).await? {
+                return Ok(Some(commit));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -156,6 +180,56 @@ impl RowView {
             _ => (range, fate),
         };
         Ok(fates.into_iter().map(weaken_fate).collect())
+    }
+
+    /// Returns the fates of those `rowids` of `table` that the view may have from an own write without
+    /// a commit, and that another commit has inserted. They are replaced without a removal.
+    pub async fn find_uncommitted_row_fates(
+        &self,
+        keys: &KeyLookup<'_>,
+        table: &str,
+        rowids: &RowidSet,
+    ) -> Result<FateMap> {
+        let is_write = |origin: &RowOrigin| matches!(origin.source, RowSource::Write(_));
+        let Some(view_lsn) = self.lsn.filter(|_| self.origins.iter().any(is_write)) else {
+            return Ok(FateMap::new());
+        };
+        let lineage = keys.trace_lineage(table, view_lsn);
+        let mut insert_lsns = lineage.find_insert_lsns(keys, rowids, view_lsn).await?;
+        let mut has_uncommitted_write = false;
+        for origin in &self.origins {
+            if insert_lsns.is_empty() {
+                break;
+            }
+            let (origin_lsn, origin_rowids) = match origin.source {
+                RowSource::Snapshot(_) => {
+                    let resolved = self.resolve_origin(keys, origin, (table, &lineage), rowids);
+                    let Some(accepted) = resolved.await? else { continue };
+                    accepted
+                }
+                RowSource::Write(id) => {
+                    let mut commit = keys.find_commit(id, view_lsn).await?;
+                    if commit.is_none() {
+                        has_uncommitted_write = true;
+                        commit = keys.find_retry_commit(id, view_lsn).await?;
+                    }
+                    let Some((lsn, list, _)) = commit else { continue };
+                    // A resolution with `mine` updates the row that has the rowid of its insert.
+                    let tables = list.iter_existing_tables().filter(|it| lineage.has_table(it.id));
+                    let sets = tables.flat_map(|it| [&it.inserted, &it.rewritten, &it.updated]);
+                    (lsn, sets.flat_map(|set| set.rowids.iter_ranges()).collect())
+                }
+            };
+            for range in origin_rowids.intersect_set(rowids).iter_ranges() {
+                let inserts = insert_lsns.overlapping(range.clone());
+                let known = inserts.filter(|(_, lsn)| **lsn <= origin_lsn);
+                let known = RowidSet::from_iter(known.map(|(inserted, _)| inserted.clone()));
+                known.intersect_range(range).for_each(|range| insert_lsns.remove(range));
+            }
+        }
+        // The origins may omit an own insert, so an insert alone is no evidence.
+        let inserts = insert_lsns.into_iter().filter(|_| has_uncommitted_write);
+        Ok(inserts.map(|(range, lsn)| (range, lineage.create_replaced_fate(lsn))).collect())
     }
 
     /// Like [`KeyLookup::trace_lineage`], but the view includes the renames of its own writes.

@@ -101,7 +101,7 @@ impl TableLineage {
     /// Returns the fates of `rowids`.
     pub async fn find_fates(&self, source: &impl KeySource, rowids: &RowidSet) -> Result<FateMap> {
         let assign_to_all = |fate| rowids.iter_ranges().map(|range| (range, fate)).collect();
-        let create_fate = |lsn: Lsn| RowFate::Replaced(lsn.max(self.min_fate_lsn));
+        let create_fate = |lsn| self.create_replaced_fate(lsn);
         if self.since < self.floor_lsn {
             return Ok(assign_to_all(create_fate(self.floor_lsn)));
         }
@@ -164,6 +164,28 @@ impl TableLineage {
         inserts.sort_by_key(|(_, lsn)| *lsn);
         fates.extend(inserts.into_iter().map(|(range, lsn)| (range, create_fate(lsn))));
         Ok(fates)
+    }
+
+    /// Returns the fate of a row that the commit `lsn` has replaced.
+    pub fn create_replaced_fate(&self, lsn: Lsn) -> RowFate {
+        RowFate::Replaced(lsn.max(self.min_fate_lsn))
+    }
+
+    /// Returns the last commit after `since` that inserted each of `rowids` into the view's table.
+    pub async fn find_insert_lsns(
+        &self,
+        source: &impl KeySource,
+        rowids: &RowidSet,
+        since: Lsn,
+    ) -> Result<RangeInclusiveMap<i64, Lsn>> {
+        let Some(&LineageMember { table, .. }) = self.members.first() else {
+            return Ok(RangeInclusiveMap::new());
+        };
+        let event = KeyEvent::Inserted;
+        let query = KeyQuery { event, table, rowids, since, max_entry_count: usize::MAX };
+        let mut entries = source.find_entries(query).await?;
+        entries.sort_by_key(|(_, lsn)| *lsn);
+        Ok(entries.into_iter().collect())
     }
 
     /// Returns rowids that were deleted after the view: all, or at least `max_range_count` ranges.
