@@ -19,6 +19,9 @@ use super::{RowCause, RowConflict, choice::Choice, database::Scratch};
 /// Beyond this many replaced rows of one query's table, a row without a key stands for them.
 const MAX_LISTED_ROW_COUNT: usize = 100;
 
+/// The snapshot and the basis with which a write or a query saw its rows.
+type RowView<'a> = (Option<Lsn>, Option<&'a RowBasis>);
+
 /// Returns the rowid that `key` may be.
 pub(super) fn find_rowid(key: &[(String, Value)]) -> Option<i64> {
     let [(_, Value::Integer(rowid))] = key else { return None };
@@ -82,8 +85,20 @@ impl<'a> Refusals<'a> {
 
     /// Iterates over what the refusals say of the row that the last write saw with `rowid`.
     fn iterate_fates(&self, table: &str, rowid: i64) -> impl Iterator<Item = RowFate> {
-        let own_view_lsn = self.write.and_then(|write| write.view_lsn);
-        let basis = self.write.and_then(|write| write.basis.as_deref());
+        self.iterate_view_fates(self.get_write_view(), table, rowid)
+    }
+
+    fn get_write_view(&self) -> RowView<'a> {
+        self.write.map_or((None, None), |write| (write.view_lsn, write.basis.as_deref()))
+    }
+
+    /// Like [`Self::iterate_fates`], for the row that another view has with `rowid`.
+    fn iterate_view_fates(
+        &self,
+        (own_view_lsn, basis): RowView<'_>,
+        table: &str,
+        rowid: i64,
+    ) -> impl Iterator<Item = RowFate> {
         self.conflicts.iter().filter_map(move |(view_lsn, conflict)| {
             // A refusal from before release 0.4.0 has only this summary.
             let old = &conflict.reused_rowids;
@@ -168,6 +183,31 @@ impl<'a> Refusals<'a> {
         rows: &[RowConflict],
         basis: &mut Option<Box<RowBasis>>,
     ) {
+        self.accept_view_rows(choice, rows, self.get_write_view(), basis);
+    }
+
+    /// Like [`Self::accept_rows`], for a query of a read token. Its view can precede that of its write.
+    pub fn accept_token_rows(
+        &self,
+        choice: &Choice,
+        rows: &[RowConflict],
+        basis: &mut Option<Box<RowBasis>>,
+    ) {
+        let original = basis.clone();
+        let view_lsn = match original.as_ref().map(|basis| basis.view) {
+            Some(ViewLsn::At(lsn)) => Some(lsn),
+            _ => None,
+        };
+        self.accept_view_rows(choice, rows, (view_lsn, original.as_deref()), basis);
+    }
+
+    fn accept_view_rows(
+        &self,
+        choice: &Choice,
+        rows: &[RowConflict],
+        view: RowView<'_>,
+        basis: &mut Option<Box<RowBasis>>,
+    ) {
         // Each row is accepted as of its own insert, so that any later replacement still counts.
         let mut accepted = BTreeMap::<Lsn, TableRowids>::new();
         let mut add_rowids = |table: &str, rowids, fate| {
@@ -184,7 +224,7 @@ impl<'a> Refusals<'a> {
                 continue;
             }
             if let Some(rowid) = find_rowid(key) {
-                self.iterate_fates(table, rowid)
+                self.iterate_view_fates(view, table, rowid)
                     .for_each(|fate| add_rowids(table, rowid..=rowid, fate));
             } else if choice.accepts_replaced_rows() {
                 let own = self.write.and_then(FailedWrite::get_conflict);

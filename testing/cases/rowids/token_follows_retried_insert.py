@@ -1,6 +1,7 @@
 """Input: an offline device inserts job 2 and reads it into a form. The insert is refused. It then commits under
 another id: it is resolved with "mine", or retried once or twice. The form is saved with its read token.
-Expected: the edit commits, because the row is the device's own. After "theirs" it conflicts, and "mine" then applies it.
+Expected: the edit commits, because the row is the device's own. If the insert is discarded, the edit conflicts,
+and "mine" then applies it to the other row (K770).
 """
 
 from support import MODES, Cluster, capture_error, check_result, exit_with_status, upload_outbox
@@ -61,6 +62,7 @@ def check_resolved_edit(mode: str) -> None:
     with cluster.open_resident_replica(volume) as replica:
         read_token = insert_and_read(replica, volume, (2, "other"))
         resolve_conflicts(replica, "theirs")
+        replica.sync()
         replica.set_offline(True)
         replica.execute(EDIT_SQL, based_on=read_token, mode=mode)
         assert upload_outbox(replica)

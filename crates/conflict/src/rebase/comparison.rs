@@ -93,7 +93,7 @@ impl Rebase<'_, '_> {
             if let Some(basis) = &query.basis {
                 let rows = self.refusals.describe_token_rows(self.scratch, basis)?;
                 if let Some(choice) = self.choice {
-                    self.refusals.accept_rows(choice, &rows, &mut query.basis);
+                    self.refusals.accept_token_rows(choice, &rows, &mut query.basis);
                 }
                 rebased.rows.extend(rows);
             }
