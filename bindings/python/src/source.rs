@@ -11,6 +11,7 @@ pub enum ReplicaSource {
     Pooled(PooledReplica),
 }
 
+#[allow(clippy::large_enum_variant, reason = "each connection has one, on the heap")]
 pub enum ConnectionSource {
     Owned(Connection),
     Pooled(PooledConnection),

@@ -125,7 +125,10 @@ impl Audit<'_> {
                     let needs_newer_write = !(fate.is_abandoned || fate.may_be_dropped || is_empty);
                     let is_explained = !needs_newer_write || self.is_superseded(write);
                     assert!(is_explained, "P7: dropped: {write:?}");
-                    self.count_event("superseded_writes", needs_newer_write);
+                    // A count of 0 would require every workload to use this exemption.
+                    if needs_newer_write {
+                        self.count_event("superseded_writes", true);
+                    }
                 }
             }
             if is_unchanged {

@@ -173,7 +173,7 @@ fn an_lsn_has_one_content_after_its_leader_is_isolated() {
     let followers: Vec<_> = nodes.iter().map(|it| &*it.name).filter(|it| *it != leader).collect();
     let set_counter = |replica, flags: &str, counter: u32| {
         let sql = format!("UPDATE job SET counter = {counter} WHERE id = 1");
-        cli.run_sql("v", replica, &format!("--no-sync {flags}"), &sql)
+        cli.run_sql("v", replica, &format!("--no-sync --mode strict {flags}"), &sql)
     };
     for replica in ["first", "second"] {
         cli.run_sql("v", replica, "", "SELECT * FROM job").expect_success();
