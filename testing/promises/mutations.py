@@ -91,6 +91,32 @@ def add_refused_retry(events: list[Event], **later_fields: Any) -> list[Event]:
     return [*events, *writes, base | copy, base | retry]
 
 
+def add_converted_write(
+    events: list[Event],
+    is_retry_enabled: bool = False,
+    force_replica: str | None = None,
+    **result_fields: Any,
+) -> list[Event]:
+    """Like `add_refused_retry` with two different cells, where the first write may become a script.
+
+    `result_fields` replace fields of its result. `force_replica` forces it before the copy.
+    """
+    statements = [build_statement("UPDATE job SET status = '' WHERE id = 1")]
+    *events, refused, result, later, later_result, copy, retry = add_refused_retry(
+        events, statements=statements
+    )
+    writes = [refused | {"retry": is_retry_enabled}, result | result_fields, later, later_result]
+    if force_replica:
+        force: Event = {
+            "type": "resubmit",
+            "action": "force",
+            "operation": "refused",
+            "blocked": [],
+        }
+        writes.append(copy | force | {"replica": force_replica, "time": copy["start"]})
+    return [*events, *writes, copy, retry]
+
+
 def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Event]]:
     """Yields histories in which the second write of `add_refused_retry` cannot supersede."""
     yield add_refused_retry(events, replica="other")
@@ -100,6 +126,8 @@ def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Even
     for assignment in "status = '' WHERE id = 1", "owner = '' WHERE id = 0":
         statements = [build_statement(f"UPDATE job SET {assignment}")]
         yield add_refused_retry(events, statements=statements)
+    yield add_converted_write(events, is_retry_enabled=True, status="queued")
+    yield add_converted_write(events, force_replica="other")
 
 
 def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]:
@@ -258,7 +286,12 @@ def run_self_test() -> list[tuple[str, bool]]:
     """Returns each mutation's expected violation kind, and whether the checker reports it."""
     check_model_restore()
     events = build_reference_history()
-    for valid_events in events, add_refused_retry(events):
+    for valid_events in (
+        events,
+        add_refused_retry(events),
+        add_converted_write(events, is_retry_enabled=True),
+        add_converted_write(events, force_replica="source"),
+    ):
         violations, _ = check_history(valid_events)
         assert not violations, f"the reference history has violations: {violations}"
     return [

@@ -27,12 +27,17 @@ def list_assigned_cells(invocation: Event) -> set[tuple[str, str, str]]:
     }
 
 
-def can_supersede(later: Event, refused: Event) -> bool:
-    """Returns whether the write `later` can assign a cell of the write `refused`."""
-    # A write whose accesses the replica does not know counts as assigning every cell of a `script`
-    # write. The history does not show which writes those are.
-    return refused.get("mode") == "script" or bool(
-        list_assigned_cells(refused) & list_assigned_cells(later)
+def can_be_script(invocation: Event, calls: list[Event]) -> bool:
+    """Returns whether the outbox can hold a write in `script` mode.
+
+    `calls` are the results and resubmissions of that write.
+    """
+    # An online call with `retry` sends the write as a script. An offline one keeps its mode.
+    is_queued_offline = any(call.get("status") == "queued" for call in calls)
+    return (
+        invocation.get("mode") == "script"
+        or (invocation["retry"] and not is_queued_offline)
+        or any(call.get("action") == "force" for call in calls)
     )
 
 
@@ -43,11 +48,17 @@ def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bo
     for copy in reversed(events["copy"]):
         if copy["target"] in end_times:
             end_times[copy["source"]] = copy["time"]
-    invocations = [
-        event
-        for event in events["write_invoke"]
-        if event["time"] < end_times.get(event["replica"], -math.inf)
-    ]
+
+    def list_own_events(event_type: str) -> list[Event]:
+        return [
+            event
+            for event in events[event_type]
+            if event["time"] < end_times.get(event["replica"], -math.inf)
+        ]
+
+    invocations = list_own_events("write_invoke")
+    calls = list_own_events("write") + list_own_events("resubmit")
+    calls = [call for call in calls if call["operation"] == retry["operation"]]
     finish_times = {event["operation"]: event["time"] for event in events["write"]}
 
     def can_follow(later: Event, refused: Event) -> bool:
@@ -55,6 +66,13 @@ def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bo
         finish_time = finish_times.get(later["operation_id"], math.inf)
         is_same_process = later["process"] == refused["process"]
         return bool(max(later["time"], finish_time if is_same_process else 0) > refused["time"])
+
+    def can_supersede(later: Event, refused: Event) -> bool:
+        # A write whose accesses the replica does not know counts as assigning every cell of a
+        # `script` write. The history does not show which writes those are.
+        return can_be_script(refused, calls) or bool(
+            list_assigned_cells(refused) & list_assigned_cells(later)
+        )
 
     return any(
         later["operation_id"] != refused["operation_id"]
