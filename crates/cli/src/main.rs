@@ -6,6 +6,7 @@ mod context;
 mod interruption;
 mod logging;
 mod memory_setup;
+mod memory_sizing;
 mod output;
 
 use std::process::ExitCode;

@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     memory_setup::{MemoryPages, configure_server_memory},
+    memory_sizing::size_node_memory,
     output::Report,
 };
 
@@ -36,7 +37,11 @@ pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Resu
         deployment.list_roles(machine).any(|it| it == role)
             && arguments.role.as_ref().is_none_or(|selected| selected == role.as_str())
     };
-    let node_config = has_role(Role::Node).then(|| deployment.build_node_config(machine));
+    let stated_settings = read_toml_file(config_path)?;
+    let node_config = has_role(Role::Node).then(|| NodeConfig {
+        tuning: size_node_memory(&deployment, machine, &stated_settings),
+        ..deployment.build_node_config(machine)
+    });
     let store_config = has_role(Role::Store).then(|| deployment.build_store_config(machine));
     ensure!(
         node_config.is_some() || store_config.is_some(),
