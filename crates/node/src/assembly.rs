@@ -108,6 +108,7 @@ impl Node {
                 import_lock: Default::default(),
             },
             forwarder: parts.forwarder,
+            forwarding: Default::default(),
             token_verifier: parts.token_verifier,
             admission: Admission::start(),
             memory: MemoryBudget::new(decoded_bytes),
@@ -157,6 +158,7 @@ impl Node {
             self.inline_pool.run_maintenance();
             self.token_verifier.reload_keys();
             self.topology.placement.set_saturated(self.admission.is_saturated());
+            self.forwarding.record_leaderships(&self.topology);
             update_gauges(self);
         }
     }

@@ -13,6 +13,8 @@ mod blocking;
 mod clock;
 mod config;
 mod context;
+mod cpu_time;
+mod forwarding;
 mod memory;
 mod names;
 mod node;

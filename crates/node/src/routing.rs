@@ -76,6 +76,9 @@ pub fn encode_name_request(shard_id: u32, request: NameRequest) -> Bytes {
 #[async_trait]
 impl RequestHandler for Node {
     fn admit_handshake(&self, attempt: HandshakeAttempt) -> Result<(), Duration> {
+        if attempt.continues_wake && self.forwarding.take_continuation_credit() {
+            return Ok(());
+        }
         self.admission.admit_handshake(attempt)
     }
 
@@ -185,6 +188,7 @@ pub async fn route_request(
             }
             _ => LEADER_TIMEOUT,
         };
+    let mut is_counted = !matches!(request.request, Request::Volume { .. });
     loop {
         if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
             let Some(other_id) = find_other_shard(node, &shard, &request.request).await? else {
@@ -194,9 +198,13 @@ pub async fn route_request(
             shard_id = other_id;
         }
         for leader in node.topology.list_leader_candidates(shard_id) {
-            if leader.id != node.id
-                && Box::pin(forward_request(node, shard_id, &leader, &request, sink)).await?
-            {
+            if leader.id == node.id {
+                continue;
+            }
+            if !std::mem::replace(&mut is_counted, true) {
+                node.forwarding.count_cause(&node.topology, shard_id, node.id, leader.id);
+            }
+            if Box::pin(forward_request(node, shard_id, &leader, &request, sink)).await? {
                 return Ok(());
             }
         }

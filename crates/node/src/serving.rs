@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     context::Context,
+    cpu_time::charge_future,
     node::Node,
     operations::{cluster::run_shard_part, run_operation},
     race::race_futures,
@@ -54,6 +55,7 @@ pub async fn serve_request(
             false => context.run_with_progress(operation, scheduled).await,
         }
     };
+    let work = charge_future(shard, work);
     let result = keep_alive(node, &token, &claims, expiry, interval, sink, work).await;
     let result = result.unwrap_or_else(|error| Err(error.with_possible_effect(may_change_state)));
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
@@ -84,6 +86,7 @@ pub async fn serve_request_for_peer(
     if starts_wake && let Err(error) = node.admission.admit_forwarded_wake() {
         return send_last_frame(sink, Err(error)).await;
     }
+    node.forwarding.add_continuation_credit();
     serve_request(node, shard, request, sink).await;
 }
 

@@ -2,14 +2,16 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
 use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
 use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
-use lazypage_placement::{Change, Directory, LostNodes, NodeAddress, Placement, ShardHost};
+use lazypage_placement::{
+    Change, Directory, LostNodes, NodeAddress, Placement, RequestCpuTimes, ShardHost,
+};
 use lazypage_shard::{Shard, ShardConfig};
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
@@ -59,6 +61,13 @@ impl ShardHost for LocalShards {
 
     fn read_busy_time(&self) -> Duration {
         (self.read_busy_time)()
+    }
+
+    fn read_request_cpu_times(&self) -> RequestCpuTimes {
+        static PROCESSOR_COUNT: LazyLock<u32> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, |it| it.get() as u32));
+        let by_shard = self.shards.read().iter().map(|(id, it)| (*id, it.get_cpu_time())).collect();
+        RequestCpuTimes { by_shard, processor_count: *PROCESSOR_COUNT }
     }
 }
 

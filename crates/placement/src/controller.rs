@@ -285,12 +285,14 @@ impl Controller {
             self.move_pacer.lock().record_plan(&next, Instant::now());
             if self.config.balance_load {
                 let active_nodes = next.list_active_nodes();
+                let find_leader = |id: &GroupId| Some((*id, status.find_leader(*id)?.0));
+                let leaders = next.groups.keys().filter_map(find_leader).collect();
                 let usable_nodes = status.nodes.into_iter().filter(|(id, node)| {
                     let is_recovered = node.replicas.values().all(|it| it.status.is_recovered);
                     node.is_live && is_recovered && active_nodes.contains(id)
                 });
                 let loads = usable_nodes.map(|(id, node)| (id, node.load)).collect();
-                self.load_balancer.lock().move_leaders(&mut next, &loads, Instant::now());
+                self.load_balancer.lock().move_leaders(&mut next, &loads, &leaders, Instant::now());
             }
             Ok(next)
         })

@@ -39,7 +39,7 @@ mod zones;
 pub use cluster_version::MAX_CLUSTER_VERSION;
 pub use config::PlacementConfig;
 pub use directory::Directory;
-pub use load::NodeLoad;
+pub use load::{NodeLoad, RequestCpuTimes};
 pub use load_balancer::LoadBalancer;
 pub use locations::{
     Directories, DirectoryReport, StorageAddress, StorageAddresses, StorageEvidence,

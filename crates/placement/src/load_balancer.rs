@@ -1,15 +1,17 @@
-//! Moves leadership away from saturated nodes and slow disks, and back once they have capacity again.
+//! Moves leadership away from overloaded nodes and slow disks, and back once they have capacity again.
 //!
-//! It performs no I/O, and the caller supplies the time. A node's utilization is assumed to be
-//! proportional to its work: the commands of the shards that it leads, plus a fraction of those
-//! that it follows. The ratio of the two is measured per node, so it reflects the machine's speed.
-//! `journal/decisions/placement.md` explains the constants.
+//! It performs no I/O, and the caller supplies the time. A shard's *cost* is the share of its leader's
+//! processors that its requests use. A node's *pressure* is its utilization, plus the demand that the
+//! utilization does not show. `journal/decisions/cpu-balancing.md` explains the constants.
 //!
 //! Invariants:
 //! - No move goes to a much slower disk.
-//! - Unless it leaves a slow disk, a move lowers the predicted utilization of the busier of its two nodes.
+//! - A move for load leaves every receiver below the pressure of the node that it relieves.
+//! - A node's busiest shard moves for load only after all others, and only to a much idler node.
 //! - No shard moves twice within `SHARD_COOLDOWN`, and no move is based on a measurement that
 //!   predates an earlier move of the same node.
+
+mod cluster_model;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,204 +19,160 @@ use std::time::Duration;
 use lazypage_consensus::{GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::load::HIGH_UTILIZATION;
-use crate::{METADATA_GROUP_ID, NodeLoad, Topology};
+use self::cluster_model::{ClusterModel, HEAVY_SHARD_COST, Move, RELIEVED_PRESSURE, Relief};
+use crate::{NodeLoad, Topology};
 
-/// The utilization up to which a node takes its leaderships back.
-const LOW_UTILIZATION: f64 = 0.4;
-/// How far a target must stay below the source's current utilization after a move.
-const MIN_MARGIN: f64 = 0.06;
-/// The same for a target that has given up a leadership. The difference is the hysteresis.
-const MIN_REPEAT_MARGIN: f64 = 0.16;
-/// The smallest predicted change in the source's utilization that justifies a transfer.
-const MIN_RELIEF: f64 = 0.01;
-/// The cost of a command on a follower, relative to its cost on the leader.
-const FOLLOWER_COST: f64 = 0.2;
-/// The number of commands per second below which a node's load is not attributed to its shards.
-const MIN_COMMAND_RATE: f64 = 100.0;
-/// The duration of an fsync from which a node gives up all its leaderships.
-const SLOW_SYNC_SECONDS: f64 = 0.1;
-/// How many times faster the disk of the node that takes them must be.
-const SLOW_SYNC_RATIO: f64 = 4.0;
-const MAX_MOVES_PER_NODE: usize = 3;
-/// How long a node must have had a useful move. Shorter bursts of load move nothing.
-const CONFIRMATION_TIME: Duration = Duration::from_millis(1400);
+/// The pressure up to which a node takes its leaderships back.
+const RETURN_PRESSURE: f64 = 0.4;
+/// A node is relieved once its imbalance, integrated over the seconds of its overload, reaches this.
+const MIN_IMBALANCE_SECONDS: f64 = 0.5;
+/// The same before its busiest shard moves.
+const MIN_BUSIEST_IMBALANCE_SECONDS: f64 = 8.0;
+/// A higher imbalance counts as this, so that no shorter burst than about 1.5 s moves a leader.
+const MAX_IMBALANCE: f64 = 0.35;
+/// How much of the integral is forgotten in each second without an overload.
+const IMBALANCE_DECAY_PER_SECOND: f64 = 0.04;
+/// Limits the weight of a round that follows a gap in the planning.
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// The time for a transfer, and for the measurements to follow it.
 const NODE_COOLDOWN: Duration = Duration::from_secs(4);
 const SHARD_COOLDOWN: Duration = Duration::from_secs(30);
+/// After this time under load, many devices have stored a temporary leader.
+const MIN_ESTABLISHED_DURATION: Duration = Duration::from_secs(120);
+/// Such a leader stays for this long after the load has ended, which includes the next daily peak.
+const ESTABLISHED_LEADER_RETENTION: Duration = Duration::from_secs(25 * 3600);
 
-/// One node during a round, with the predicted effect of the round's moves.
-struct NodeModel {
-    utilization: f64,
-    is_saturated: bool,
-    sync_seconds: f64,
-    /// The change in utilization per command per second that it starts or stops leading.
-    leader_cost: f64,
-    led_rate: f64,
-    move_count: usize,
+/// For how long a shard's default leader has lacked the capacity to take it back.
+struct Displacement {
+    duration: Duration,
+    last_time: Instant,
 }
 
-impl NodeModel {
-    /// Returns whether this node's disk is slow, and much slower than that of `other`. Both
-    /// thresholds are multiplied by `factor`.
-    fn has_slower_disk(&self, other: &Self, factor: f64) -> bool {
-        self.sync_seconds >= factor * SLOW_SYNC_SECONDS.max(SLOW_SYNC_RATIO * other.sync_seconds)
-    }
-}
-
-struct Move {
-    shard_id: GroupId,
-    source: NodeId,
-    target: NodeId,
-    rate: f64,
-    /// The busiest source comes first, then the lowest resulting peak, then the idlest target.
-    priority: [f64; 4],
-}
-
-/// Remembers recent moves.
+/// Remembers recent overloads and moves.
 #[derive(Default)]
 pub struct LoadBalancer {
-    /// Since when each node has had a useful move in every round.
-    candidate_times: BTreeMap<NodeId, Instant>,
+    round_time: Option<Instant>,
+    imbalance_seconds: BTreeMap<NodeId, f64>,
     node_move_times: BTreeMap<NodeId, Instant>,
     shard_move_times: BTreeMap<GroupId, Instant>,
+    displacements: BTreeMap<GroupId, Displacement>,
 }
 
 impl LoadBalancer {
-    /// Updates the temporary leaders in `topology`. `loads` holds the nodes that may lead.
+    /// Updates the temporary leaders in `topology`. `loads` holds the nodes that may lead, and
+    /// `leaders` the node that serves each shard.
     pub fn move_leaders(
         &mut self,
         topology: &mut Topology,
         loads: &BTreeMap<NodeId, NodeLoad>,
+        leaders: &BTreeMap<GroupId, NodeId>,
         now: Instant,
     ) {
+        let elapsed = (now - self.round_time.replace(now).unwrap_or(now)).min(MAX_ROUND_DURATION);
         self.node_move_times.retain(|_, time| now - *time < NODE_COOLDOWN);
         self.shard_move_times.retain(|_, time| now - *time < SHARD_COOLDOWN);
-        let mut nodes: BTreeMap<_, _> = (loads.iter())
-            .filter(|(node_id, _)| !self.node_move_times.contains_key(node_id))
-            .map(|(&node_id, load)| (node_id, build_node_model(topology, node_id, load)))
-            .collect();
-        let sources = self.list_moves(topology, loads, &nodes).into_iter().map(|it| it.source);
-        self.candidate_times =
-            sources.map(|id| (id, self.candidate_times.get(&id).copied().unwrap_or(now))).collect();
-        loop {
-            let confirmed_moves =
-                self.list_moves(topology, loads, &nodes).into_iter().filter(|it| {
-                    self.candidate_times
-                        .get(&it.source)
-                        .is_some_and(|time| now - *time >= CONFIRMATION_TIME)
-                });
-            let best = confirmed_moves
-                .reduce(|best, it| if it.priority > best.priority { it } else { best });
-            let Some(Move { shard_id, source, target, rate, .. }) = best else { return };
-            tracing::info!(
-                shard_id,
-                source,
-                target,
-                source_utilization = nodes[&source].utilization,
-                target_utilization = nodes[&target].utilization,
-                "moving a leader for load"
-            );
-            let assignment = topology.groups.entry(shard_id).or_default();
-            assignment.temporary_leader =
-                Some(target).filter(|_| assignment.default_leader != Some(target));
-            self.shard_move_times.insert(shard_id, now);
-            for (node_id, rate_change) in [(source, -rate), (target, rate)] {
-                self.node_move_times.insert(node_id, now);
-                nodes.entry(node_id).and_modify(|node| {
-                    node.utilization += node.leader_cost * rate_change;
-                    node.led_rate += rate_change;
-                    node.move_count += 1;
-                });
-            }
+        self.imbalance_seconds.retain(|node_id, _| loads.contains_key(node_id));
+        let mut model = ClusterModel::new(topology, loads, leaders);
+        self.shard_move_times.keys().for_each(|shard_id| model.fix_shard(*shard_id));
+        for (shard_id, leader) in model.list_retained_leaders() {
+            set_preferred_leader(topology, shard_id, leader);
         }
+        self.node_move_times.keys().for_each(|node_id| model.remove_node(*node_id));
+        while let Some(next_move) = model.find_disk_move() {
+            self.apply_move(topology, &mut model, next_move, now);
+        }
+        self.relieve_nodes(topology, &mut model, elapsed, now);
+        self.return_leaders(topology, &mut model, elapsed, now);
     }
 
-    /// Lists the moves that are useful and allowed.
-    fn list_moves(
-        &self,
-        topology: &Topology,
-        loads: &BTreeMap<NodeId, NodeLoad>,
-        nodes: &BTreeMap<NodeId, NodeModel>,
-    ) -> Vec<Move> {
-        let moved_shards = topology.groups.values().filter(|it| it.temporary_leader.is_some());
-        let relieved_nodes: BTreeSet<_> = moved_shards.filter_map(|it| it.default_leader).collect();
-        let mut candidates = Vec::new();
-        for (&shard_id, assignment) in topology.groups.range(..METADATA_GROUP_ID) {
-            let Some(source) = assignment.get_preferred_leader() else { continue };
-            let Some(source_node) = nodes.get(&source) else { continue };
-            if assignment.moving_since.is_some() || self.shard_move_times.contains_key(&shard_id) {
+    fn relieve_nodes(
+        &mut self,
+        topology: &mut Topology,
+        model: &mut ClusterModel,
+        elapsed: Duration,
+        now: Instant,
+    ) {
+        let mut sources = BTreeSet::new();
+        for node_id in model.list_nodes() {
+            let relief = model.is_overloaded(node_id).then(|| model.find_relief(node_id)).flatten();
+            let rate =
+                relief.map_or(-IMBALANCE_DECAY_PER_SECOND, |it| it.imbalance.min(MAX_IMBALANCE));
+            let integral = self.imbalance_seconds.entry(node_id).or_default();
+            *integral = (*integral + rate * elapsed.as_secs_f64()).max(0.0);
+            if rate > 0.0 && *integral >= MIN_IMBALANCE_SECONDS {
+                sources.insert((node_id, *integral >= MIN_BUSIEST_IMBALANCE_SECONDS));
+            }
+        }
+        // The highest pressure has the first choice of receivers.
+        while let Some(&(source, may_move_busiest)) = (sources.iter())
+            .max_by(|a, b| model.compute_pressure(a.0).total_cmp(&model.compute_pressure(b.0)))
+        {
+            let relief = model.find_relief(source);
+            let Some(Relief { moves, .. }) = relief.filter(|it| may_move_busiest || !it.is_busiest)
+            else {
+                sources.remove(&(source, may_move_busiest));
                 continue;
-            }
-            let rate = loads[&source].command_rates.get(&shard_id).copied().unwrap_or(0.0);
-            for &target in assignment.replicas.iter().filter(|id| **id != source) {
-                let Some(target_node) = nodes.get(&target) else { continue };
-                let is_default = assignment.default_leader == Some(target);
-                let margin =
-                    if relieved_nodes.contains(&target) { MIN_REPEAT_MARGIN } else { MIN_MARGIN };
-                if let Some(peak) =
-                    evaluate_move(source_node, target_node, rate, margin, is_default)
-                {
-                    let priority = [
-                        source_node.utilization,
-                        -peak,
-                        -target_node.utilization,
-                        -target_node.led_rate,
-                    ];
-                    candidates.push(Move { shard_id, source, target, rate, priority });
-                }
+            };
+            moves.into_iter().for_each(|it| self.apply_move(topology, model, it, now));
+            if model.compute_pressure(source) <= RELIEVED_PRESSURE {
+                sources.remove(&(source, may_move_busiest));
             }
         }
-        candidates
+    }
+
+    fn return_leaders(
+        &mut self,
+        topology: &mut Topology,
+        model: &mut ClusterModel,
+        elapsed: Duration,
+        now: Instant,
+    ) {
+        self.displacements.retain(|shard_id, it| {
+            topology.groups.get(shard_id).is_some_and(|it| it.temporary_leader.is_some())
+                && now - it.last_time < ESTABLISHED_LEADER_RETENTION
+        });
+        for shard_id in model.list_displaced_shards() {
+            let Some((next_move, pressure)) = model.evaluate_return(shard_id) else { continue };
+            let new_displacement = Displacement { duration: Duration::ZERO, last_time: now };
+            let displacement = self.displacements.entry(shard_id).or_insert(new_displacement);
+            if pressure > RETURN_PRESSURE || model.get_cost(shard_id) >= HEAVY_SHARD_COST {
+                *displacement =
+                    Displacement { duration: displacement.duration + elapsed, last_time: now };
+            } else if displacement.duration < MIN_ESTABLISHED_DURATION && model.allows(&next_move) {
+                self.apply_move(topology, model, next_move, now);
+            }
+        }
+    }
+
+    fn apply_move(
+        &mut self,
+        topology: &mut Topology,
+        model: &mut ClusterModel,
+        next_move: Move,
+        now: Instant,
+    ) {
+        let Move { shard_id, source, target } = next_move;
+        tracing::info!(
+            shard_id,
+            source,
+            target,
+            cost = model.get_cost(shard_id),
+            source_pressure = model.compute_pressure(source),
+            target_pressure = model.compute_pressure(target),
+            "moving a leader for load"
+        );
+        set_preferred_leader(topology, shard_id, target);
+        model.apply_move(next_move);
+        self.shard_move_times.insert(shard_id, now);
+        for node_id in [source, target] {
+            self.node_move_times.insert(node_id, now);
+            self.imbalance_seconds.remove(&node_id);
+        }
     }
 }
 
-fn build_node_model(topology: &Topology, node_id: NodeId, load: &NodeLoad) -> NodeModel {
-    let is_led = |shard_id| {
-        topology.groups.get(shard_id).is_some_and(|it| it.get_preferred_leader() == Some(node_id))
-    };
-    let rates = load.command_rates.iter();
-    let led_rate: f64 = rates.filter(|(id, _)| is_led(id)).map(|(_, rate)| rate).sum();
-    let followed_rate = load.command_rates.values().sum::<f64>() - led_rate;
-    let work = (led_rate + FOLLOWER_COST * followed_rate).max(MIN_COMMAND_RATE);
-    let leader_cost = load.utilization / work * (1.0 - FOLLOWER_COST);
-    NodeModel {
-        utilization: load.utilization,
-        is_saturated: load.is_saturated,
-        sync_seconds: load.sync_seconds,
-        leader_cost,
-        led_rate,
-        move_count: 0,
-    }
-}
-
-/// If a shard with `rate` should move, returns the higher of the two utilizations afterwards.
-fn evaluate_move(
-    source: &NodeModel,
-    target: &NodeModel,
-    rate: f64,
-    margin: f64,
-    is_default: bool,
-) -> Option<f64> {
-    let relief = source.leader_cost * rate;
-    let target_utilization = target.utilization + target.leader_cost * rate;
-    if source.has_slower_disk(target, 1.0) {
-        return Some(target_utilization);
-    }
-    // The lower thresholds are the hysteresis.
-    if target.has_slower_disk(source, 0.5)
-        || source.move_count.max(target.move_count) >= MAX_MOVES_PER_NODE
-    {
-        return None;
-    }
-    let is_return = is_default && target_utilization <= LOW_UTILIZATION;
-    // A move costs each sleeping device of the shard a forwarded wake, so it needs a real queue.
-    let is_relief = source.is_saturated
-        && source.utilization >= HIGH_UTILIZATION
-        && target_utilization <= source.utilization - margin
-        && source.led_rate >= MIN_COMMAND_RATE
-        && relief >= MIN_RELIEF
-        // A dominant shard would saturate any node, so the others move instead.
-        && 2.0 * rate <= source.led_rate;
-    (is_return || is_relief).then(|| target_utilization.max(source.utilization - relief))
+fn set_preferred_leader(topology: &mut Topology, shard_id: GroupId, leader: NodeId) {
+    let assignment = topology.groups.entry(shard_id).or_default();
+    assignment.temporary_leader =
+        Some(leader).filter(|_| assignment.default_leader != Some(leader));
 }

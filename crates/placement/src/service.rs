@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::agent::Agent;
 use crate::format::{decode_value, encode_value};
-use crate::load::{HIGH_UTILIZATION, LoadMeter, LoadSample};
+use crate::load::{HIGH_UTILIZATION, LoadMeter, LoadSample, RequestCpuTimes};
 use crate::protocol::{Operation, Outcome, Reply, Request};
 use crate::{
     Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, PlacementConfig,
@@ -44,6 +44,11 @@ pub trait ShardHost: Send + Sync + 'static {
     /// Returns for how long the node's processors have been busy, on average, since any fixed
     /// instant. A node that always returns the same value never counts as busy.
     fn read_busy_time(&self) -> Duration;
+
+    /// Returns the CPU time of each shard's requests. A shard without any never moves for load.
+    fn read_request_cpu_times(&self) -> RequestCpuTimes {
+        RequestCpuTimes::default()
+    }
 }
 
 struct Service {
@@ -393,6 +398,7 @@ impl Service {
                 is_saturated: self.is_saturated.load(Relaxed),
                 syncs: self.agent.host.get_sync_statistics(),
                 command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
+                cpu_times: self.agent.shard_host.read_request_cpu_times(),
             });
             self.agent.host.set_busy(load.utilization >= HIGH_UTILIZATION);
             let address = self.agent.address.clone();

@@ -14,7 +14,7 @@ use lazypage_consensus::{
 };
 use lazypage_placement::{
     Change, ClusterStatus, Directory, Error, MAX_CLUSTER_VERSION, NodeAddress, Placement,
-    ShardHost, Update, bootstrap_cluster,
+    RequestCpuTimes, ShardHost, Update, bootstrap_cluster,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -62,6 +62,12 @@ impl ShardHost for Shards {
 
     fn read_busy_time(&self) -> Duration {
         *self.2.lock()
+    }
+
+    fn read_request_cpu_times(&self) -> RequestCpuTimes {
+        let shard_time = *self.2.lock() / 4;
+        let by_shard = self.1.lock().keys().map(|shard_id| (*shard_id, shard_time)).collect();
+        RequestCpuTimes { by_shard, processor_count: 1 }
     }
 }
 

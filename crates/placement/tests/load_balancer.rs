@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
-/// Differs from the balancer's own estimate.
+/// The share of a leader's cost that a follower has too.
 const FOLLOWER_COST: f64 = 0.12;
 
 struct Model {
@@ -54,7 +54,7 @@ impl Model {
         shards.map(|(_, it)| it.get_preferred_leader().unwrap()).collect()
     }
 
-    /// Returns the demand, which may exceed a utilization of 1, and the rates of the local shards.
+    /// Returns the demand, which may exceed a utilization of 1, and the costs of the local shards.
     fn compute_load(&self, node_id: u64) -> NodeLoad {
         let mut load = NodeLoad { is_saturated: self.do_requests_wait, ..NodeLoad::default() };
         for (&shard_id, assignment) in self.topology.groups.range(..METADATA_GROUP_ID) {
@@ -63,7 +63,9 @@ impl Model {
                 let is_led = assignment.get_preferred_leader() == Some(node_id);
                 load.utilization +=
                     self.costs[&node_id] * rate * if is_led { 1.0 } else { FOLLOWER_COST };
-                load.command_rates.insert(shard_id, rate);
+                let request_share = if is_led { 1.0 - FOLLOWER_COST } else { 0.0 };
+                load.shard_utilizations
+                    .insert(shard_id, self.costs[&node_id] * rate * request_share);
             }
         }
         load
@@ -82,12 +84,15 @@ impl Model {
             for (node_id, load) in &mut loads {
                 let sample = (load.utilization + self.rng.random_range(-0.1..0.1)).clamp(0.0, 1.0);
                 let average = self.averages.entry(*node_id).or_default();
+                let served_share = load.utilization.max(1.0).recip();
+                load.shard_utilizations.values_mut().for_each(|cost| *cost *= served_share);
                 *average += 0.28 * (sample - *average);
                 load.utilization = *average;
             }
             let leaders = self.list_leaders();
             self.time += Duration::from_millis(500);
-            self.balancer.move_leaders(&mut self.topology, &loads, self.time);
+            let leader_map = (0..).zip(leaders.iter().copied()).collect();
+            self.balancer.move_leaders(&mut self.topology, &loads, &leader_map, self.time);
             move_count += leaders.iter().zip(self.list_leaders()).filter(|(a, b)| *a != b).count();
         }
         move_count

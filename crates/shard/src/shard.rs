@@ -49,6 +49,7 @@ pub struct ShardReplica {
     pub(crate) names: NameAllocator,
     pub(crate) background: Background,
     clock: Mutex<ShardClock>,
+    cpu_time: Mutex<Duration>,
 }
 
 impl std::ops::Deref for Shard {
@@ -98,6 +99,7 @@ impl Shard {
             names: NameAllocator::new(shard_id),
             background: Background::default(),
             clock: Mutex::default(),
+            cpu_time: Mutex::default(),
         }));
         shard.start_background_tasks();
         Ok(shard)
@@ -186,6 +188,16 @@ impl Shard {
     ) -> impl Future<Output = Result<()>> + use<> {
         self.propose_operation(Operation::Volume(volume_id, operation))
             .map(|result| result.map(drop))
+    }
+
+    /// Records that this node has spent `duration` of CPU time on the shard's requests.
+    pub fn add_cpu_time(&self, duration: Duration) {
+        *self.cpu_time.lock() += duration;
+    }
+
+    /// Returns the sum of the durations passed to [`Self::add_cpu_time`].
+    pub fn get_cpu_time(&self) -> Duration {
+        *self.cpu_time.lock()
     }
 
     /// Keeps leadership on this node for `duration`, unless it fails, stops or is drained.

@@ -81,6 +81,8 @@ struct Variant {
     tuning: QuicTuning,
     post_quantum: bool,
     has_dead_node: bool,
+    /// The stored leader of each device names another one. Its reply costs no forwarding.
+    has_moved_leader: bool,
     /// The device has not connected before, so it knows no round-trip time.
     is_new_device: bool,
     /// The device has a key that the nodes do not know.
@@ -132,6 +134,7 @@ fn parse_variant(changes: &str) -> Variant {
             "new-device" => variant.is_new_device = value > 0,
             "unknown-key" => variant.has_unknown_key = value > 0,
             "credit" => variant.omits_reply_bytes = value == 0,
+            "moved-leader" => variant.has_moved_leader = value > 0,
             "dead-node" => variant.has_dead_node = value > 0,
             _ => panic!("unknown variant {name}"),
         }
@@ -189,6 +192,10 @@ async fn measure_variant(
     let blocked_peers = BlockedPeers::default();
     if variant.has_dead_node {
         blocked_peers.set_addresses(vec![cluster.servers[0].get_local_address()]);
+    }
+    if variant.has_moved_leader {
+        stored_hints.truncate(1);
+        *cluster.handlers[0].behavior.lock() = Behavior::Route(cluster.endpoints[1].clone());
     }
     let initial_cpu_us = read_server_cpu_us();
     let first_wake_time = Instant::now() + Duration::from_millis(200);

@@ -227,6 +227,7 @@ impl InlineRunner {
                 WorkerEvent::FinishedInline { result, cpu_time, is_full, has_loaded_tables } => {
                     self.has_loaded_tables = has_loaded_tables;
                     (self.cpu_time, worker.is_full) = (cpu_time, is_full);
+                    crate::cpu_time::add_worker_time(cpu_time);
                     break result;
                 }
                 _ => return Err(error!(Internal, "a SQL worker lost its turn").into()),

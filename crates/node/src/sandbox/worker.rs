@@ -97,7 +97,11 @@ impl Worker {
         &mut self,
         message: Vec<u8>,
     ) -> Result<Result<WorkerMessage, ExceededLimit>> {
-        let cause = match self.exchange_bytes(message).await {
+        let start_time = std::time::Instant::now();
+        let result = self.exchange_bytes(message).await;
+        // The worker computes until it replies, so this is an upper bound of its CPU time.
+        crate::cpu_time::add_worker_time(start_time.elapsed());
+        let cause = match result {
             Ok(body) => return decode_message(&body).map(Ok),
             Err(cause) => cause,
         };

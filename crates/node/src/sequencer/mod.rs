@@ -35,7 +35,9 @@ pub use self::{
     row_check::{RowCheck, TokenBasis, UncheckedRun, Verdict, WriteView, find_token_conflict},
     turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
-use crate::{blocking::ThreadPermit, clock::Clock, sandbox::InlineRunner};
+use crate::{
+    blocking::ThreadPermit, clock::Clock, cpu_time::charge_section, sandbox::InlineRunner,
+};
 
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,6 +45,8 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DECISION_PERIOD_COUNT: usize = 12;
 /// The task that runs queued writes yields its thread after this long.
 const TIME_SLICE: Duration = Duration::from_millis(2);
+/// A thread that runs queued writes reports its CPU time after this long.
+const THREAD_TIME_SLICE: Duration = Duration::from_millis(100);
 
 struct Job {
     action: Action,
@@ -308,14 +312,21 @@ impl Sequencer {
         }
     }
 
+    /// Like [`Self::run_writes`], outside a request.
+    fn run_charged_writes(self: &Arc<Self>, duration: Duration) -> bool {
+        charge_section(&self.shard, || self.run_writes(duration))
+    }
+
     /// Runs all writes that are ready, in a task. A backlog moves to a thread, where the serial path
     /// does not wait behind the volume's other requests.
     fn start_task(self: &Arc<Self>) {
         let sequencer = self.clone();
         tokio::spawn(async move {
-            while sequencer.run_writes(TIME_SLICE) {
+            while sequencer.run_charged_writes(TIME_SLICE) {
                 if let Some(permit) = ThreadPermit::try_acquire() {
-                    return permit.run_thread(move || while sequencer.run_writes(Duration::MAX) {});
+                    return permit.run_thread(move || {
+                        while sequencer.run_charged_writes(THREAD_TIME_SLICE) {}
+                    });
                 }
                 tokio::task::yield_now().await;
             }

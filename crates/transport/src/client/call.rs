@@ -319,6 +319,11 @@ impl Call {
             sleep(delay).await;
         }
         let mut targets = self.pool.order_targets(self.volume.as_deref(), self.options.is_bulk);
+        if let Some(volume) = &self.volume
+            && let Some(leader) = self.pool.follow_leader(volume, &self.request)
+        {
+            targets.make_contiguous().sort_by_key(|target| *target != leader);
+        }
         {
             let state = self.state.lock();
             targets.retain(|target| !has_endpoint(&state.active_targets, target.endpoint_index));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lazypage_core::transport::CallOptions;
-use lazypage_core::wire::{Envelope, encode_envelope};
+use lazypage_core::wire::{Envelope, Operation, Request, encode_envelope};
 use lazypage_core::{Result, error};
 use parking_lot::Mutex;
 use rustls::RootCertStore;
@@ -21,6 +21,8 @@ use crate::tls::build_crypto_provider;
 
 /// The start of 2026. No correct clock shows an earlier time.
 const MIN_UNIX_TIME: Duration = Duration::from_secs(1_767_225_600);
+/// A caller that states no length probably waits for this much of its reply.
+pub(super) const MIN_EXPECTED_REPLY_BYTES: usize = 2500;
 
 /// An envelope, ready to be sent on any connection.
 pub(super) struct EncodedRequest {
@@ -30,6 +32,8 @@ pub(super) struct EncodedRequest {
     pub is_subscription: bool,
     pub keep_alive_interval: Duration,
     pub expected_reply_bytes: usize,
+    /// Whether the caller waits only for the outcomes of writes.
+    awaits_outcomes: bool,
     /// Present while the request may be sent in a first flight.
     replay_safe: Mutex<Option<Envelope>>,
     /// The streams of first flights, until their handshakes have ended and an attempt takes them.
@@ -43,6 +47,10 @@ impl EncodedRequest {
         let Envelope { token, request } = envelope;
         let is_subscription = request.is_subscription();
         let keep_alive_interval = request.get_keep_alive_interval();
+        let awaits_outcomes = matches!(
+            &request,
+            Request::Volume { operation: Operation::Exchange(it), .. } if !it.writes.is_empty()
+        );
         let may_be_early = !options.is_bulk && complete.len() <= MAX_FIRST_REQUEST_BYTES;
         let request = may_be_early.then_some(request).and_then(convert_to_replay_safe);
         Ok(Self {
@@ -53,6 +61,7 @@ impl EncodedRequest {
             is_subscription,
             keep_alive_interval,
             expected_reply_bytes: options.expected_reply_bytes as usize,
+            awaits_outcomes,
             early_streams: Mutex::default(),
         })
     }
@@ -60,6 +69,14 @@ impl EncodedRequest {
     /// Returns the envelope to send in a first flight, if the request has one.
     pub fn encode_for_first_flight(&self) -> Option<Bytes> {
         encode_envelope(self.replay_safe.lock().as_ref()?).ok()
+    }
+
+    /// Returns whether a first flight can carry the request, and the awaited part of its reply is
+    /// within what a node may send to an unvalidated address.
+    pub fn fits_in_first_flight(&self) -> bool {
+        self.awaits_outcomes
+            && self.expected_reply_bytes <= MIN_EXPECTED_REPLY_BYTES
+            && self.replay_safe.lock().is_some()
     }
 
     /// Makes later connections send the request after their handshakes.

@@ -5,6 +5,7 @@ mod call;
 mod config;
 mod connection;
 mod https;
+mod leader_switches;
 mod memory;
 mod pool;
 mod proxy;

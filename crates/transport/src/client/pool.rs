@@ -17,14 +17,16 @@ use tokio::sync::watch;
 
 use super::addresses::{race_addresses, resolve_endpoint};
 use super::connection::{Connection, EncodedRequest};
+use super::leader_switches::{LeaderSwitches, SwitchAttempt};
 use super::memory::ClusterMemory;
 use super::proxy::Tunnel;
 use super::{ByteCounters, ClientConfig, Protocol, TransportOptions, https, quic};
+use crate::first_flight::ServerKey;
 use crate::hints::{DatedKey, Hints};
 use crate::tls::parse_roots;
 
-/// After this many forwarded calls, more than a short wake makes, the leader is worth a handshake.
-const MAX_FORWARDED_CALL_COUNT: u32 = 12;
+/// A handshake in the background starts this long after its call, whose request is thus sent first.
+const BACKGROUND_HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
 /// Below this round-trip time, a handshake with a volume's leader is cheaper than forwarding.
 const CHEAP_HANDSHAKE_RTT: Duration = Duration::from_millis(10);
 /// After a fallback to HTTPS, new connections try HTTPS first for this long.
@@ -84,7 +86,7 @@ struct PoolState {
     /// The endpoint that answered last comes first. The initial order is random, which spreads
     /// devices over the nodes, also when one has failed.
     endpoint_order: Vec<usize>,
-    forwarded_call_count: u32,
+    leader_switches: LeaderSwitches,
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
     stall_time: Option<Instant>,
@@ -155,7 +157,7 @@ impl ConnectionPool {
         self.generation.send_modify(|generation| *generation += 1);
         state.connections.clear();
         state.handshakes.clear();
-        state.forwarded_call_count = 0;
+        state.leader_switches = LeaderSwitches::default();
         state.refusal = None;
     }
 
@@ -206,6 +208,11 @@ impl ConnectionPool {
         let losers = attempted.iter().take_while(|target| **target != winner);
         let (mut has_quic_failed, mut has_https_failed) = (false, false);
         for &loser in losers {
+            // The winner has only relayed the reply of this loser, whose connection works.
+            if Some(loser.endpoint_index) == leader_index && state.connections.contains_key(&loser)
+            {
+                continue;
+            }
             state.suspicion_times.insert(loser, Instant::now());
             has_quic_failed |= !loser.is_https;
             has_https_failed |= loser.is_https;
@@ -259,7 +266,7 @@ impl ConnectionPool {
     /// Records that `source` forwarded a call to `endpoint`. Ignores an `endpoint` that is not
     /// configured, so that no node can bypass a proxy. Returns its index.
     pub fn record_routing_hint(
-        self: &Arc<Self>,
+        &self,
         source: Target,
         volume: &str,
         endpoint: &str,
@@ -267,20 +274,56 @@ impl ConnectionPool {
         let index = self.endpoints.iter().position(|candidate| candidate == endpoint)?;
         let mut state = self.state.lock();
         self.memory.lock().record_leader(volume, index);
-        state.forwarded_call_count = (state.forwarded_call_count + 1) % MAX_FORWARDED_CALL_COUNT;
-        if state.forwarded_call_count == 0 {
-            drop(state);
-            self.connect_in_background(Target { endpoint_index: index, ..source });
+        let leader = Target { endpoint_index: index, ..source };
+        if !state.connections.contains_key(&leader) {
+            state.leader_switches.record_forward(leader, Instant::now());
         }
         Some(index)
+    }
+
+    /// Switches to the leader of `volume`, if an earlier call was forwarded to it. Returns that leader
+    /// if `request` is to go there in a first flight. Otherwise the handshake runs in the background.
+    pub fn follow_leader(
+        self: &Arc<Self>,
+        volume: &str,
+        request: &EncodedRequest,
+    ) -> Option<Target> {
+        let mut state = self.state.lock();
+        let memory = self.memory.lock();
+        let leader_index = *memory.list_leaders(volume).first()?;
+        let (leader, attempt) = state.leader_switches.start_switch(leader_index, Instant::now())?;
+        if attempt == SwitchAttempt::First
+            && !leader.is_https
+            && state.refusal.is_none()
+            && !state.suspicion_times.contains_key(&leader)
+            && self.get_first_flight_key(&memory).is_some()
+            && request.fits_in_first_flight()
+        {
+            return Some(leader);
+        }
+        drop((memory, state));
+        self.connect_in_background(leader);
+        None
+    }
+
+    /// Returns the key to which the request in a first flight is encrypted, if one can be sent.
+    fn get_first_flight_key(&self, memory: &ClusterMemory) -> Option<ServerKey> {
+        // The key of a first flight is X25519 alone.
+        let is_enabled = self.options.tuning.send_early_request && !self.post_quantum;
+        memory.get_key().filter(|_| is_enabled)?.get_usable_key(SystemTime::now())
     }
 
     /// Calls keep using their connections until this one is in the pool.
     fn connect_in_background(self: &Arc<Self>, target: Target) {
         let mut generation = self.generation.subscribe();
-        let handshake = self.get_connection(target, None);
+        let pool = self.clone();
+        let handshake = async move {
+            tokio::time::sleep(BACKGROUND_HANDSHAKE_DELAY).await;
+            pool.get_connection(target, None).await
+        };
         self.runtime.spawn(async move {
             tokio::select! {
+                biased;
                 _ = generation.changed() => {}
                 _ = handshake => {}
             }
@@ -429,18 +472,29 @@ impl ConnectionPool {
         request: Option<Arc<EncodedRequest>>,
         generation: u64,
     ) -> Result<SharedConnection> {
+        let continues_wake = {
+            let state = self.state.lock();
+            state.leader_switches.is_started(target) && !state.connections.is_empty()
+        };
         if let Some((retry_time, _)) = self.state.lock().refusal
             && let Some(delay) = retry_time.checked_duration_since(Instant::now())
         {
             return Err(Error::overloaded("a node has refused a connection recently", delay));
         }
-        let (address, connection) = (self.run_handshake(target, request.as_deref()).await)
-            .map_err(|error| self.record_refusal(target, error))?;
+        let result = self.run_handshake(target, request.as_deref(), continues_wake).await;
+        let (address, connection) = result.map_err(|error| match error.kind {
+            // The wake is admitted, and continues on its other connection.
+            ErrorKind::Overloaded if continues_wake => error!(Unavailable, "{}", error.message),
+            _ => self.record_refusal(target, error),
+        })?;
         let connection = SharedConnection::from(connection);
         let mut state = self.state.lock();
         if *self.generation.borrow() == generation {
             state.refusal = None;
             state.addresses.insert(target, address);
+            if state.leader_switches.finish_switch(target) {
+                state.suspicion_times.remove(&target);
+            }
             let mut memory = self.memory.lock();
             memory.record_rtt(connection.get_rtt());
             if let Some(key) = connection.get_server_key() {
@@ -465,6 +519,7 @@ impl ConnectionPool {
         &self,
         target: Target,
         request: Option<&EncodedRequest>,
+        continues_wake: bool,
     ) -> Result<(SocketAddr, Box<dyn Connection>)> {
         let endpoint = &self.endpoints[target.endpoint_index];
         let tunnel = match target.is_https {
@@ -481,28 +536,24 @@ impl ConnectionPool {
         let request = request.filter(|_| refusal_delay.is_none());
         let (key, rtt) = {
             let memory = self.memory.lock();
-            (memory.get_key(), memory.get_rtt())
+            (self.get_first_flight_key(&memory), memory.get_rtt())
         };
         let next_hop = tunnel.as_ref().map_or(endpoint, |tunnel| &tunnel.proxy_endpoint);
         let addresses = resolve_endpoint(next_hop, previous_address).await?;
         let (tunnel, options) = (tunnel.as_ref(), &self.options);
-        // The key of a first flight is X25519 alone.
-        let key = key.filter(|_| options.tuning.send_early_request && !self.post_quantum);
         let connect = |address| async move {
             let (roots, counters) = (self.roots.clone(), self.counters.clone());
             if target.is_https {
                 https::connect_https(address, tunnel, roots, self.post_quantum, counters).await
             } else {
-                let early_request =
-                    key.and_then(|key| key.get_usable_key(SystemTime::now())).zip(request);
                 quic::connect_quic(
                     address,
                     roots,
                     self.post_quantum,
                     options,
                     counters,
-                    quic::PreviousAttempts { rtt, is_retry },
-                    early_request,
+                    quic::PreviousAttempts { rtt, is_retry, continues_wake },
+                    key.zip(request),
                 )
                 .await
             }

@@ -15,8 +15,9 @@ use quinn_proto::{ConnectionError, RandomConnectionIdGenerator, TransportErrorCo
 use rustls::{AlertDescription, RootCertStore};
 
 use super::connection::{
-    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error,
-    build_refusal_error, build_tls_config, build_version_error, convert_network_error,
+    Connection, EncodedRequest, MIN_EXPECTED_REPLY_BYTES, ReplyEvent, ReplyEvents,
+    build_certificate_error, build_refusal_error, build_tls_config, build_version_error,
+    convert_network_error,
 };
 use super::{ByteCounters, TransportOptions};
 use crate::first_flight::{ClientCrypto, ServerKey};
@@ -33,15 +34,14 @@ const LONG_UPLOAD_BYTES: usize = 32 << 10;
 /// The same for a bulk request, which is one of a series.
 const LONG_BULK_UPLOAD_BYTES: usize = 3 << 10;
 
-/// A caller that states no length probably waits for this much of its reply.
-const MIN_EXPECTED_REPLY_BYTES: usize = 2500;
-
 /// What earlier connection attempts have shown.
 #[derive(Clone, Copy)]
 pub(super) struct PreviousAttempts {
     pub rtt: Option<Duration>,
     /// Whether a node has refused the last one, so that this one is to yield to first attempts.
     pub is_retry: bool,
+    /// Whether another node has admitted this wake, and forwarded a call to this one.
+    pub continues_wake: bool,
 }
 
 /// With `early_request`, the first flight carries that request, encrypted to that key.
@@ -51,7 +51,7 @@ pub(super) async fn connect_quic(
     post_quantum: bool,
     options: &TransportOptions,
     counters: Arc<ByteCounters>,
-    PreviousAttempts { rtt, is_retry }: PreviousAttempts,
+    PreviousAttempts { rtt, is_retry, continues_wake }: PreviousAttempts,
     early_request: Option<(ServerKey, &EncodedRequest)>,
 ) -> Result<Box<dyn Connection>> {
     let early_request = early_request
@@ -59,6 +59,7 @@ pub(super) async fn connect_quic(
     let first_flight = FirstFlight {
         rtt,
         is_retry,
+        continues_wake,
         request: early_request.as_ref().map(|(_, request, encoded)| {
             let reply_bytes = request.expected_reply_bytes.max(MIN_EXPECTED_REPLY_BYTES);
             ([&[FLAG_KEEP][..], encoded].concat().into(), reply_bytes)

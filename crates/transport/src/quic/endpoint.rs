@@ -75,6 +75,8 @@ pub(crate) struct FirstFlight {
     pub request: Option<(Bytes, usize)>,
     /// See [`HandshakeAttempt::is_retry`](super::HandshakeAttempt::is_retry).
     pub is_retry: bool,
+    /// See [`HandshakeAttempt::continues_wake`](super::HandshakeAttempt::continues_wake).
+    pub continues_wake: bool,
 }
 
 /// Dropping an endpoint closes its connections, and tells their peers.
@@ -138,8 +140,8 @@ impl QuicEndpoint {
         address: SocketAddr,
         first_flight: FirstFlight,
     ) -> io::Result<(Arc<QuicConnection>, Option<QuicStream>)> {
-        let id =
-            ConnectionId::new(self.initial_id.insert(create_initial_id(first_flight.is_retry)));
+        let id = create_initial_id(first_flight.is_retry, first_flight.continues_wake);
+        let id = ConnectionId::new(self.initial_id.insert(id));
         config.initial_dst_cid_provider(Arc::new(move || id));
         let (handle, protocol) = (self.protocol)
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)

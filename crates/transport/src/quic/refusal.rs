@@ -4,7 +4,7 @@
 //! A refusal is a Version Negotiation packet (RFC 9000, section 17.2.1) whose only version states
 //! the retry delay. It is as unauthenticated as QUIC's own refusal: both need the connection id.
 //!
-//! A client that repeats a refused attempt says so in that id.
+//! A client that repeats a refused attempt, or continues an admitted wake, says so in that id.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ pub(super) const INITIAL_ID_BYTES: usize = 20;
 const VERSION_PREFIX: [u8; 2] = *b"LP";
 /// Starts the id of a retry. The other 16 bytes stay random.
 const RETRY_ID_PREFIX: [u8; 4] = *b"LPre";
+/// The same for a connection that continues a wake.
+const CONTINUATION_ID_PREFIX: [u8; 4] = *b"LPco";
 const REFUSAL_HEADER: [u8; 7] = [0xC0, 0, 0, 0, 0, 0, INITIAL_ID_BYTES as u8];
 const REMEMBERED_REFUSAL_COUNT: usize = 1 << 14;
 /// The second one replaces a lost first one.
@@ -29,15 +31,19 @@ pub struct HandshakeAttempt {
     pub receive_delay: Duration,
     /// Whether a node has recently refused this client. Only native clients state that, over QUIC.
     pub is_retry: bool,
+    /// Whether the client states that another node has forwarded its last call to this one.
+    pub continues_wake: bool,
 }
 
 /// An error is the delay before a retry.
 pub(crate) type AdmitWake = Box<dyn Fn(HandshakeAttempt) -> Result<(), Duration> + Send>;
 
 /// Returns a random id for a client's first flight.
-pub(super) fn create_initial_id(is_retry: bool) -> InitialId {
+pub(super) fn create_initial_id(is_retry: bool, continues_wake: bool) -> InitialId {
     let mut id: InitialId = rand::random();
-    if is_retry {
+    if continues_wake {
+        id[..CONTINUATION_ID_PREFIX.len()].copy_from_slice(&CONTINUATION_ID_PREFIX);
+    } else if is_retry {
         id[..RETRY_ID_PREFIX.len()].copy_from_slice(&RETRY_ID_PREFIX);
     }
     id
@@ -82,8 +88,12 @@ impl WakeGate {
         }
         let slot = &mut self.refusals[id_hash as usize % REMEMBERED_REFUSAL_COUNT];
         if slot.is_none_or(|refusal| refusal.id_hash != id_hash) {
-            let is_retry = id.starts_with(&RETRY_ID_PREFIX);
-            let Err(delay) = (self.admit_wake)(HandshakeAttempt { receive_delay, is_retry }) else {
+            let attempt = HandshakeAttempt {
+                receive_delay,
+                is_retry: id.starts_with(&RETRY_ID_PREFIX),
+                continues_wake: id.starts_with(&CONTINUATION_ID_PREFIX),
+            };
+            let Err(delay) = (self.admit_wake)(attempt) else {
                 self.latest_admitted_hash = Some(id_hash);
                 return None;
             };
@@ -165,7 +175,10 @@ mod tests {
             |attempt: HandshakeAttempt| if attempt.is_retry { Err(Duration::ZERO) } else { Ok(()) };
         let mut gate = WakeGate::new(Box::new(refuse_retry));
         for is_retry in [false, true] {
-            assert_eq!(gate.is_admitted(&create_initial_id(is_retry), Duration::ZERO), !is_retry);
+            assert_eq!(
+                gate.is_admitted(&create_initial_id(is_retry, false), Duration::ZERO),
+                !is_retry
+            );
         }
     }
 }

@@ -316,3 +316,58 @@ async fn node_that_starts_later_accepts_the_keys_of_another() {
     };
     tokio::time::timeout(LONG_TIMEOUT, run_attempts).await.expect("the key was not copied");
 }
+
+/// Returns a transport whose only call so far has gone to node 0, which has named `leader_endpoint`.
+async fn create_forwarded_transport(
+    cluster: &TestCluster,
+    leader_endpoint: String,
+) -> NativeTransport {
+    for handler in &cluster.handlers {
+        *handler.shard_leaders.lock() = vec![vec![cluster.endpoints[0].clone()]];
+    }
+    *cluster.handlers[0].behavior.lock() = Behavior::Route(leader_endpoint.clone());
+    let config = ClientConfig {
+        endpoints: vec![cluster.endpoints[0].clone(), leader_endpoint],
+        hints: cluster.fetch_hints().await,
+        ..cluster.build_config(Protocol::Quic)
+    };
+    let link = Link::new(LinkProfile { rtt_ms: 600.0, ..LinkProfile::default() }, 1);
+    let mut options = build_link_options(&link);
+    options.connect_hedge_delay = LONG_TIMEOUT;
+    let transport = NativeTransport::with_options(&config, options).unwrap();
+    run_write(&transport, 100, 100).await;
+    assert_eq!(count_requests(cluster), [1, 0]);
+    assert_eq!(cluster.handlers[1].continuation_count.load(SeqCst), 0);
+    transport
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_after_a_forwarded_call_reaches_the_leader_without_a_handshake() {
+    let (cluster, relay) = (TestCluster::start(2).await, Arc::<Relay>::default());
+    let leader_endpoint = relay.start(cluster.servers[1].get_local_address()).await;
+    let transport = create_forwarded_transport(&cluster, leader_endpoint).await;
+    run_write(&transport, 900, 100).await;
+    wait_until(|| count_requests(&cluster)[1] == 1).await;
+    assert_eq!(cluster.handlers[1].continuation_count.load(SeqCst), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_with_a_long_reply_keeps_its_connection_while_the_leader_is_connected() {
+    let cluster = TestCluster::start(2).await;
+    let transport = create_forwarded_transport(&cluster, cluster.endpoints[1].clone()).await;
+    run_write(&transport, 100, 8000).await;
+    assert_eq!(count_requests(&cluster), [2, 0]);
+    wait_until(|| cluster.handlers[1].continuation_count.load(SeqCst) == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wake_continues_on_its_connection_if_the_leader_refuses_the_handshake() {
+    let cluster = TestCluster::start(2).await;
+    let transport = create_forwarded_transport(&cluster, cluster.endpoints[1].clone()).await;
+    cluster.handlers[1].refuses_connections.store(true, SeqCst);
+    for _ in 0..3 {
+        run_write(&transport, 100, 100).await;
+    }
+    assert_eq!(count_requests(&cluster), [4, 0]);
+    wait_until(|| cluster.handlers[1].continuation_count.load(SeqCst) > 0).await;
+}

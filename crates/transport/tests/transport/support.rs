@@ -69,6 +69,8 @@ pub struct ScriptedHandler {
     pub shard_leaders: Mutex<Vec<Vec<String>>>,
     pub refuses_connections: AtomicBool,
     pub connection_count: AtomicUsize,
+    /// The handshakes that state that they continue a wake.
+    pub continuation_count: AtomicUsize,
     pub started_count: AtomicUsize,
     pub finished_count: AtomicUsize,
     pub sent_bytes: AtomicUsize,
@@ -78,7 +80,8 @@ pub struct ScriptedHandler {
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
-    fn admit_handshake(&self, _attempt: HandshakeAttempt) -> Result<(), Duration> {
+    fn admit_handshake(&self, attempt: HandshakeAttempt) -> Result<(), Duration> {
+        self.continuation_count.fetch_add(attempt.continues_wake.into(), SeqCst);
         self.connection_count.fetch_add(1, SeqCst);
         if self.refuses_connections.load(SeqCst) { Err(REFUSAL_DELAY) } else { Ok(()) }
     }
