@@ -67,7 +67,8 @@ impl ShardHost for LocalShards {
         static PROCESSOR_COUNT: LazyLock<u32> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, |it| it.get() as u32));
         let by_shard = self.shards.read().iter().map(|(id, it)| (*id, it.get_cpu_time())).collect();
-        RequestCpuTimes { by_shard, processor_count: *PROCESSOR_COUNT }
+        let withheld_time = processor_time::read_withheld_time();
+        RequestCpuTimes { by_shard, withheld_time, processor_count: *PROCESSOR_COUNT }
     }
 }
 

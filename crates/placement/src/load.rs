@@ -33,6 +33,9 @@ pub struct NodeLoad {
     /// The number of the node's processors. It is 0 for a node of 0.4.0.
     #[serde(default, with = "Optional::<5>")]
     pub processor_count: u32,
+    /// The part of `utilization` that a hypervisor withholds.
+    #[serde(default, with = "Optional::<6>")]
+    pub withheld_utilization: f64,
 }
 
 /// The CPU time that a node has spent on requests, since any fixed instant.
@@ -40,6 +43,8 @@ pub struct NodeLoad {
 pub struct RequestCpuTimes {
     /// For each local shard replica. It includes the time of SQL workers.
     pub by_shard: BTreeMap<GroupId, Duration>,
+    /// The time that a hypervisor has withheld from them, averaged over the processors.
+    pub withheld_time: Duration,
     /// The number of processors that share this time.
     pub processor_count: u32,
 }
@@ -89,6 +94,9 @@ impl LoadMeter {
                 let average = self.load.shard_utilizations.get(&id).copied().unwrap_or(0.0);
                 (id, smooth_rate(average, factor * seconds))
             });
+            let withheld_time =
+                sample.cpu_times.withheld_time.saturating_sub(previous.cpu_times.withheld_time);
+            let withheld_seconds = withheld_time.as_secs_f64().min(busy_seconds);
             let sync_time = sample.syncs.sync_time.saturating_sub(previous.syncs.sync_time);
             let sync_count = sample.syncs.sync_count - previous.syncs.sync_count;
             let sync_seconds = sync_time.as_secs_f64() / sync_count.max(1) as f64;
@@ -100,6 +108,7 @@ impl LoadMeter {
                 command_rates: command_rates.collect(),
                 shard_utilizations: shard_utilizations.collect(),
                 processor_count,
+                withheld_utilization: smooth_rate(self.load.withheld_utilization, withheld_seconds),
             };
         }
         self.previous = Some(sample);
@@ -123,7 +132,7 @@ mod tests {
                 is_saturated: false,
                 syncs: SyncStatistics::default(),
                 command_counts: BTreeMap::new(),
-                cpu_times: RequestCpuTimes { by_shard, processor_count: 8 },
+                cpu_times: RequestCpuTimes { by_shard, processor_count: 8, ..Default::default() },
             })
         };
         let loads = Vec::from_iter((0..60).map(record_sample));

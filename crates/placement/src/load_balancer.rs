@@ -6,8 +6,8 @@
 //!
 //! Invariants:
 //! - No move goes to a much slower disk.
-//! - A move for load leaves every receiver below the pressure of the node that it relieves.
-//! - A node's busiest shard moves for load only after all others, and only to a much idler node.
+//! - A node's busiest shard moves for load only if no other can, and only to a node that has, or can
+//!   make, much more room. Any other move for load leaves its receiver below the node that it relieves.
 //! - No shard moves twice within `SHARD_COOLDOWN`, and no move is based on a measurement that
 //!   predates an earlier move of the same node.
 
@@ -27,7 +27,7 @@ const RETURN_PRESSURE: f64 = 0.4;
 /// A node is relieved once its imbalance, integrated over the seconds of its overload, reaches this.
 const MIN_IMBALANCE_SECONDS: f64 = 0.5;
 /// The same before its busiest shard moves.
-const MIN_BUSIEST_IMBALANCE_SECONDS: f64 = 8.0;
+const MIN_BUSIEST_IMBALANCE_SECONDS: f64 = 4.0;
 /// A higher imbalance counts as this, so that no shorter burst than about 1.5 s moves a leader.
 const MAX_IMBALANCE: f64 = 0.35;
 /// How much of the integral is forgotten in each second without an overload.
@@ -37,6 +37,8 @@ const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// The time for a transfer, and for the measurements to follow it.
 const NODE_COOLDOWN: Duration = Duration::from_secs(4);
 const SHARD_COOLDOWN: Duration = Duration::from_secs(30);
+/// The least time between two moves of busiest shards, anywhere in the cluster.
+const BUSIEST_SHARD_COOLDOWN: Duration = Duration::from_secs(300);
 /// After this time under load, many devices have stored a temporary leader.
 const MIN_ESTABLISHED_DURATION: Duration = Duration::from_secs(120);
 /// Such a leader stays for this long after the load has ended, which includes the next daily peak.
@@ -55,6 +57,7 @@ pub struct LoadBalancer {
     imbalance_seconds: BTreeMap<NodeId, f64>,
     node_move_times: BTreeMap<NodeId, Instant>,
     shard_move_times: BTreeMap<GroupId, Instant>,
+    busiest_move_time: Option<Instant>,
     displacements: BTreeMap<GroupId, Displacement>,
 }
 
@@ -71,6 +74,7 @@ impl LoadBalancer {
         let elapsed = (now - self.round_time.replace(now).unwrap_or(now)).min(MAX_ROUND_DURATION);
         self.node_move_times.retain(|_, time| now - *time < NODE_COOLDOWN);
         self.shard_move_times.retain(|_, time| now - *time < SHARD_COOLDOWN);
+        self.busiest_move_time.take_if(|time| now - *time >= BUSIEST_SHARD_COOLDOWN);
         self.imbalance_seconds.retain(|node_id, _| loads.contains_key(node_id));
         let mut model = ClusterModel::new(topology, loads, leaders);
         self.shard_move_times.keys().for_each(|shard_id| model.fix_shard(*shard_id));
@@ -98,7 +102,8 @@ impl LoadBalancer {
             let rate =
                 relief.map_or(-IMBALANCE_DECAY_PER_SECOND, |it| it.imbalance.min(MAX_IMBALANCE));
             let integral = self.imbalance_seconds.entry(node_id).or_default();
-            *integral = (*integral + rate * elapsed.as_secs_f64()).max(0.0);
+            *integral = (*integral + rate * elapsed.as_secs_f64())
+                .clamp(0.0, MIN_BUSIEST_IMBALANCE_SECONDS);
             if rate > 0.0 && *integral >= MIN_IMBALANCE_SECONDS {
                 sources.insert((node_id, *integral >= MIN_BUSIEST_IMBALANCE_SECONDS));
             }
@@ -108,13 +113,16 @@ impl LoadBalancer {
             .max_by(|a, b| model.compute_pressure(a.0).total_cmp(&model.compute_pressure(b.0)))
         {
             let relief = model.find_relief(source);
-            let Some(Relief { moves, .. }) = relief.filter(|it| may_move_busiest || !it.is_busiest)
-            else {
+            let is_allowed = |it: &Relief| {
+                !it.is_busiest || (may_move_busiest && self.busiest_move_time.is_none())
+            };
+            let Some(Relief { moves, is_busiest, .. }) = relief.filter(is_allowed) else {
                 sources.remove(&(source, may_move_busiest));
                 continue;
             };
             moves.into_iter().for_each(|it| self.apply_move(topology, model, it, now));
-            if model.compute_pressure(source) <= RELIEVED_PRESSURE {
+            self.busiest_move_time = self.busiest_move_time.or(is_busiest.then_some(now));
+            if is_busiest || model.compute_pressure(source) <= RELIEVED_PRESSURE {
                 sources.remove(&(source, may_move_busiest));
             }
         }

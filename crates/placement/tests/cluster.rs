@@ -67,7 +67,7 @@ impl ShardHost for Shards {
     fn read_request_cpu_times(&self) -> RequestCpuTimes {
         let shard_time = *self.2.lock() / 4;
         let by_shard = self.1.lock().keys().map(|shard_id| (*shard_id, shard_time)).collect();
-        RequestCpuTimes { by_shard, processor_count: 1 }
+        RequestCpuTimes { by_shard, processor_count: 1, ..Default::default() }
     }
 }
 

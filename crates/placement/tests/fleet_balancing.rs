@@ -149,6 +149,7 @@ impl Fleet {
         let smooth = |average: &mut f64, sample: f64| *average += 0.28 * (sample - *average);
         let load = self.loads.entry(node_id).or_default();
         smooth(&mut load.utilization, demand.min(SATURATION_UTILIZATION));
+        smooth(&mut load.withheld_utilization, self.withheld_shares[&node_id]);
         (load.is_saturated, load.processor_count) = (!starved_ids.is_empty(), 8);
         for shard_id in 0..SHARD_COUNT {
             let cost = costs.get(&shard_id).map_or(0.0, |it| it * self.measurement_bias);
@@ -254,13 +255,30 @@ fn node_whose_host_withholds_cpu_gives_up_few_shards() {
 }
 
 #[test]
-fn hot_shard_leaves_a_node_that_lost_half_its_cpu_only_for_an_idle_one() {
+fn hot_shard_leaves_a_node_whose_host_keeps_withholding_cpu() {
     for seed in 0..SEED_COUNT {
-        let mut fleet = Fleet::new(0.02, 0.35, seed);
-        fleet.withheld_shares.insert(fleet.get_hot_leader(), 0.55);
-        assert_eq!(fleet.run_rounds(20).count_moves(HOT_SHARD_ID), 0, "seed {seed}");
-        assert_eq!(fleet.run_rounds(200).count_moves(HOT_SHARD_ID), 1, "seed {seed}");
+        for (utilization, withheld_share) in [(0.02, 0.55), (0.4, 0.35)] {
+            let mut fleet = Fleet::new(utilization, 0.4, seed);
+            fleet.withheld_shares.insert(fleet.get_hot_leader(), withheld_share);
+            assert_eq!(fleet.run_rounds(10).count_moves(HOT_SHARD_ID), 0, "seed {seed}");
+            assert_eq!(fleet.run_rounds(50).count_moves(HOT_SHARD_ID), 1, "seed {seed}");
+            let late = fleet.run_rounds(200);
+            assert_eq!(late.count_moves(HOT_SHARD_ID), 0, "seed {seed}: {late:?}");
+            assert!(late.hot_overload_s <= 10.0, "seed {seed}: {late:?}");
+        }
     }
+}
+
+#[test]
+fn hot_shard_moves_rarely_if_every_host_of_it_withholds_cpu() {
+    let (mut fleet, mut move_count) = (Fleet::new(0.4, 0.4, 0), 0);
+    for _ in 0..50 {
+        let leader = fleet.get_hot_leader();
+        fleet.withheld_shares =
+            NODE_IDS.map(|id| (id, if id == leader { 0.4 } else { 0.0 })).into();
+        move_count += fleet.run_rounds(10).count_moves(HOT_SHARD_ID);
+    }
+    assert!((1..=2).contains(&move_count), "{move_count}");
 }
 
 #[test]

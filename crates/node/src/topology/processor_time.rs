@@ -7,6 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+/// The columns user, nice, system, irq, softirq and steal of `/proc/stat`.
+const BUSY_COLUMNS: [usize; 6] = [0, 1, 2, 5, 6, STEAL_COLUMN];
+const STEAL_COLUMN: usize = 7;
+
 /// Cumulative counters at one instant.
 #[derive(Clone, Copy, Default)]
 struct Sample {
@@ -28,9 +32,17 @@ impl Sample {
 pub fn read_busy_time() -> Duration {
     static STATE: Mutex<Option<(Sample, Duration)>> = Mutex::new(None);
     let mut state = STATE.lock();
-    let sample = Sample { processor_time: read_processor_time(), quota_usage: read_quota_usage() };
+    let sample = Sample {
+        processor_time: read_processor_time(&BUSY_COLUMNS),
+        quota_usage: read_quota_usage(),
+    };
     let (previous, total) = state.unwrap_or((sample, Duration::ZERO));
     state.insert((sample, total + sample.compute_busy_time_since(&previous))).1
+}
+
+/// Returns the part of the busy time that the hypervisor has withheld, since a fixed instant.
+pub fn read_withheld_time() -> Duration {
+    read_processor_time(&[STEAL_COLUMN])
 }
 
 /// Reads the process's control group of version 2, if that has a quota.
@@ -48,35 +60,39 @@ fn parse_quota_usage(cpu_max: &str, cpu_stat: &str) -> Option<(Duration, f64)> {
     quota.is_normal().then_some((Duration::from_micros(usage_us.parse().ok()?), quota))
 }
 
-/// Returns the busy time since boot, averaged over the allowed processors. It is 0 if unknown.
+/// Returns the time in `column_indexes` since boot, averaged over the allowed processors. It is 0 if unknown.
 #[cfg(target_os = "linux")]
-fn read_processor_time() -> Duration {
+fn read_processor_time(column_indexes: &[usize]) -> Duration {
     use rustix::thread::{CpuSet, sched_getaffinity};
 
     let (Ok(text), Ok(allowed)) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None))
     else {
         return Duration::ZERO;
     };
-    let ticks = average_busy_ticks(&text, |index| index < CpuSet::MAX_CPU && allowed.is_set(index));
+    let ticks = average_busy_ticks(&text, column_indexes, |index| {
+        index < CpuSet::MAX_CPU && allowed.is_set(index)
+    });
     Duration::from_secs_f64(ticks / rustix::param::clock_ticks_per_second().max(1) as f64)
 }
 
 /// Returns 0, so that leadership never moves for load.
 #[cfg(not(target_os = "linux"))]
-fn read_processor_time() -> Duration {
+fn read_processor_time(_column_indexes: &[usize]) -> Duration {
     Duration::ZERO
 }
 
 /// Parses the `cpuN` lines of `/proc/stat`.
 #[cfg(target_os = "linux")]
-fn average_busy_ticks(text: &str, is_allowed: impl Fn(usize) -> bool) -> f64 {
-    /// The columns user, nice, system, irq, softirq and steal.
-    const BUSY_COLUMNS: [usize; 6] = [0, 1, 2, 5, 6, 7];
+fn average_busy_ticks(
+    text: &str,
+    column_indexes: &[usize],
+    is_allowed: impl Fn(usize) -> bool,
+) -> f64 {
     let parse_line = |line: &str| -> Option<f64> {
         let (index, columns) = line.strip_prefix("cpu")?.split_once(' ')?;
         let columns: Vec<_> =
             is_allowed(index.parse().ok()?).then(|| columns.split(' ').collect())?;
-        BUSY_COLUMNS
+        column_indexes
             .iter()
             .map(|index| Some(columns.get(*index)?.parse::<u64>().ok()? as f64))
             .sum()
@@ -112,7 +128,8 @@ mod tests {
     fn only_busy_columns_of_allowed_processors_count() {
         let text = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 1 2 4 900 900 8 16 32 900 900\n\
                     cpu1 7 7 7 7 7 7 7 7 7 7\ncpu2 1 0 0 0 0 0 0 0 0 0\ncpu3 1\nintr 5\n";
-        assert_eq!(average_busy_ticks(text, |index| index != 1), 32.0);
-        assert_eq!(average_busy_ticks("", |_| true), 0.0);
+        assert_eq!(average_busy_ticks(text, &BUSY_COLUMNS, |index| index != 1), 32.0);
+        assert_eq!(average_busy_ticks(text, &[STEAL_COLUMN], |index| index != 1), 16.0);
+        assert_eq!(average_busy_ticks("", &BUSY_COLUMNS, |_| true), 0.0);
     }
 }

@@ -21,7 +21,7 @@ const MIN_MARGIN: f64 = 0.06;
 /// The same for a receiver that has given up a leadership. The difference is the hysteresis.
 const MIN_REPEAT_MARGIN: f64 = 0.16;
 /// The same for the source's busiest shard, whose demand a saturated node understates the most.
-const MIN_BUSIEST_MARGIN: f64 = 0.25;
+const MIN_BUSIEST_MARGIN: f64 = 0.2;
 /// The smallest cost that justifies a transfer.
 const MIN_MOVED_COST: f64 = 0.01;
 /// The duration of an fsync from which a node gives up all its leaderships.
@@ -43,7 +43,7 @@ pub(super) struct Move {
 /// Moves that take one shard from a node.
 pub(super) struct Relief {
     pub moves: Vec<Move>,
-    /// By how much the node's pressure exceeds that of the last receiver, before the moves.
+    /// How much more capacity the last receiver has than the node.
     pub imbalance: f64,
     /// Whether that shard is the node's busiest.
     pub is_busiest: bool,
@@ -51,6 +51,7 @@ pub(super) struct Relief {
 
 struct NodeModel {
     utilization: f64,
+    withheld_utilization: f64,
     is_saturated: bool,
     sync_seconds: f64,
     processor_count: f64,
@@ -102,6 +103,7 @@ impl ClusterModel {
     ) -> Self {
         let build_node = |load: &NodeLoad| NodeModel {
             utilization: load.utilization,
+            withheld_utilization: load.withheld_utilization,
             is_saturated: load.is_saturated,
             sync_seconds: load.sync_seconds,
             processor_count: load.processor_count.max(1).into(),
@@ -252,18 +254,32 @@ impl ClusterModel {
     /// Returns the shortest sequence of moves that relieves `source`, if there is one.
     pub fn find_relief(&self, source: NodeId) -> Option<Relief> {
         let pressure = self.compute_pressure(source);
-        let costs = self.nodes[&source].costs.values();
-        let is_busiest = costs.filter(|cost| **cost >= MIN_MOVED_COST).count() == 1;
-        let moves = if is_busiest {
-            // The reserve moves with the shard, so it counts on both nodes.
-            let moves = (self.iter_load_moves(source, true))
-                .filter(|it| self.predict_target_pressure(*it) <= pressure - MIN_BUSIEST_MARGIN);
-            vec![find_minimum(moves, |it| self.predict_target_pressure(it))?]
-        } else {
-            self.find_chain(source, pressure)?
+        let Some(moves) = self.find_chain(source, pressure) else {
+            return self.find_busiest_relief(source, pressure);
         };
         let imbalance = pressure - self.compute_pressure(moves.last()?.target);
-        Some(Relief { moves, imbalance, is_busiest })
+        Some(Relief { moves, imbalance, is_busiest: false })
+    }
+
+    /// Returns a move of the busiest shard of `source`, to a node that has room for it, or whose
+    /// hypervisor withholds much less. The latter then has to give up its other shards.
+    fn find_busiest_relief(&self, source: NodeId, pressure: f64) -> Option<Relief> {
+        let node = &self.nodes[&source];
+        let compute_gain = |it: Move| {
+            let is_starved = node.is_saturated && self.get_cost(it.shard_id) >= HEAVY_SHARD_COST;
+            let withheld_gain =
+                node.withheld_utilization - self.nodes[&it.target].withheld_utilization;
+            // The reserve moves with the shard, so it counts on both nodes.
+            let pressure_gain = pressure - self.predict_target_pressure(it);
+            if is_starved { pressure_gain.max(withheld_gain) } else { pressure_gain }
+        };
+        let best_move = find_minimum(self.iter_load_moves(source, true), |it| -compute_gain(it))?;
+        let imbalance = compute_gain(best_move);
+        (imbalance >= MIN_BUSIEST_MARGIN).then(|| Relief {
+            moves: vec![best_move],
+            imbalance,
+            is_busiest: true,
+        })
     }
 
     /// Searches breadth first for a node that stays below `pressure` with a further shard. A node
