@@ -7,7 +7,8 @@
 ** or an outer SELECT, can still discard the row. So the reports are a superset of the returned rows.
 ** To keep it exact for ORDER BY with LIMIT, the rowids pass through the sorter where that is possible.
 **
-** The program is the same with and without a visitor, so a server reads the same pages as a device.
+** The program is the same with and without a visitor. Without one, it skips the reports that read no
+** page, so a server reads the same pages as a device.
 */
 
 /* Sets the visitor, which may be null. Returns the previous context. */

@@ -212,6 +212,45 @@ fn token_has_the_source_rows_of_every_plan() {
     }
 }
 
+/// A server's prefetch has no token, and must send the pages of a device's read, which has one.
+#[test]
+fn every_plan_reads_the_same_pages_with_and_without_a_token() {
+    let mut volume = create_volume();
+    let count_urls = "SELECT count(*) FROM item INDEXED BY item_by_url WHERE url IS NOT NULL";
+    let queries = generate_queries(&mut StdRng::seed_from_u64(0)).into_iter().map(|(sql, _)| sql);
+    for sql in queries.chain([count_urls.into()]) {
+        let [without_token, with_token] = [false, true].map(|create_read_token| {
+            volume.connection.start_page_trace();
+            let options = RunOptions { create_read_token, ..RunOptions::default() };
+            let rows = volume.run_script(&create_script(&sql), &options).expect(&sql).rows.rows;
+            (rows, volume.connection.take_page_trace())
+        });
+        assert_eq!(without_token, with_token, "{sql}");
+    }
+}
+
+#[test]
+fn query_without_a_token_runs_no_report() {
+    const ROW_COUNT: u64 = 40_000;
+    let mut volume = Volume::create(&format!(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, rank); CREATE INDEX item_by_rank ON item (rank);
+        WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {ROW_COUNT})
+        INSERT INTO item SELECT n, n FROM series"
+    ));
+    // A row takes an aggregate step, a rowid and the move to the next row. A report is the fourth.
+    let max_instruction_count = Some(ROW_COUNT * 7 / 2);
+    for sql in
+        ["SELECT count(*) FROM item WHERE id > 0", "SELECT count(*) FROM item WHERE rank > 0"]
+    {
+        for create_read_token in [false, true] {
+            let options =
+                RunOptions { create_read_token, max_instruction_count, ..RunOptions::default() };
+            let result = volume.run_script(&create_script(sql), &options);
+            assert_eq!(result.is_err(), create_read_token, "{sql}");
+        }
+    }
+}
+
 #[test]
 fn token_of_a_full_text_index_has_the_rows_of_its_content_table() {
     let mut volume = create_volume();
