@@ -31,17 +31,22 @@ fn read_word(bytes: &[u8], offset: usize) -> Option<u64> {
 
 /// Returns the length of the common prefix.
 fn count_equal_bytes(left: &[u8], right: &[u8]) -> usize {
-    if left.first() != right.first() {
-        return 0;
-    }
     let blocks = left.as_chunks::<32>().0.iter().zip(right.as_chunks::<32>().0);
-    let start = 32 * blocks.take_while(|(left, right)| left == right).count();
-    start
-        + left[start..]
-            .iter()
-            .zip(&right[start..])
-            .take_while(|(left, right)| left == right)
-            .count()
+    let mut offset = 32 * blocks.take_while(|(left, right)| left == right).count();
+    while let Some((left, right)) = read_word(left, offset).zip(read_word(right, offset)) {
+        if left != right {
+            return offset + (left ^ right).trailing_zeros() as usize / 8;
+        }
+        offset += WORD_BYTES;
+    }
+    let rest = left[offset..].iter().zip(&right[offset..]);
+    offset + rest.take_while(|(left, right)| left == right).count()
+}
+
+fn count_leading_zeros(bytes: &[u8]) -> usize {
+    let blocks = bytes.as_chunks::<32>().0.iter();
+    let offset = 32 * blocks.take_while(|block| **block == [0; 32]).count();
+    offset + bytes[offset..].iter().take_while(|byte| **byte == 0).count()
 }
 
 /// Finds the aligned words of a base by their content.
@@ -91,13 +96,13 @@ pub(super) fn encode_ranges(base: &[u8], page: &[u8], max_bytes: usize) -> Optio
         if frame.len() + literal.len() > max_bytes {
             return None;
         }
-        let kept_bytes = count_equal_bytes(&base[offset..], &page[offset..]);
+        let (old_bytes, new_bytes) = (&base[offset..], &page[offset..]);
+        let prefixes = old_bytes.first_chunk::<MIN_KEPT_BYTES>().zip(new_bytes.first_chunk());
         let word = read_word(page, offset);
-        let (kind, start, end, source) = if kept_bytes >= MIN_KEPT_BYTES {
-            (KEEP, offset, offset + kept_bytes, None)
+        let (kind, start, end, source) = if prefixes.is_some_and(|(old, new)| old == new) {
+            (KEEP, offset, offset + count_equal_bytes(old_bytes, new_bytes), None)
         } else if word == Some(0) {
-            let zero_count = page[offset..].iter().take_while(|byte| **byte == 0).count();
-            (ZEROS, offset, offset + zero_count, None)
+            (ZEROS, offset, offset + count_leading_zeros(new_bytes), None)
         } else if literal.len() >= MIN_LITERAL_BYTES_TO_SEARCH
             && let Some(word) = word
             && let Some(source) =
@@ -105,7 +110,7 @@ pub(super) fn encode_ranges(base: &[u8], page: &[u8], max_bytes: usize) -> Optio
         {
             let earlier = literal.iter().rev().zip(base[..source].iter().rev());
             let earlier_bytes = earlier.take_while(|(left, right)| left == right).count();
-            let end = offset + count_equal_bytes(&base[source..], &page[offset..]);
+            let end = offset + count_equal_bytes(&base[source..], new_bytes);
             (COPY, offset - earlier_bytes, end, Some(source - earlier_bytes))
         } else {
             offset += 1;

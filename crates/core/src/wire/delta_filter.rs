@@ -11,6 +11,19 @@ const MAX_STRIDE: usize = 32;
 /// With fewer bytes that equal the one a stride earlier, a block is text or random.
 const MIN_MATCH_COUNT: u8 = 45;
 
+/// Returns the shortest stride with the most matches in the block that ends `window`.
+fn find_stride(window: &[u8; MAX_STRIDE + BLOCK_BYTES]) -> Option<usize> {
+    let (mut best_count, mut best_stride) = (MIN_MATCH_COUNT - 1, None);
+    for stride in 1..MAX_STRIDE + 1 {
+        let pairs = window[MAX_STRIDE..].iter().zip(&window[MAX_STRIDE - stride..][..BLOCK_BYTES]);
+        let match_count = pairs.map(|(byte, earlier)| u8::from(byte == earlier)).sum();
+        if match_count > best_count {
+            (best_count, best_stride) = (match_count, Some(stride));
+        }
+    }
+    best_stride
+}
+
 /// Returns the filtered form of `input`.
 pub(super) fn apply_filter(input: &[u8]) -> Vec<u8> {
     let block_count = input.len() / BLOCK_BYTES;
@@ -20,13 +33,10 @@ pub(super) fn apply_filter(input: &[u8]) -> Vec<u8> {
     // The first block has no earlier bytes.
     for block_index in 1..block_count {
         let start = block_index * BLOCK_BYTES;
-        let get_block = |stride: usize| &input[start - stride..][..BLOCK_BYTES];
-        let count_matches = |stride| {
-            get_block(0).iter().zip(get_block(stride)).map(|(a, b)| u8::from(a == b)).sum::<u8>()
-        };
-        let candidates = (1..=MAX_STRIDE).rev().map(|stride| (count_matches(stride), stride));
-        if let Some((MIN_MATCH_COUNT.., stride)) = candidates.max_by_key(|(count, _)| *count) {
-            for (byte, earlier) in output[start..].iter_mut().zip(get_block(stride)) {
+        if let Some(stride) = input[start - MAX_STRIDE..].first_chunk().and_then(find_stride) {
+            for (byte, earlier) in
+                output[start..][..BLOCK_BYTES].iter_mut().zip(&input[start - stride..])
+            {
                 *byte = byte.wrapping_sub(*earlier);
             }
             output[input.len() + block_index] = stride as u8;
