@@ -1,28 +1,16 @@
 //! `cluster status`, metrics, health endpoints and logs, as docs/operating/operations.md describes them.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::{SocketAddr, TcpStream},
-};
+use std::fs;
 
 use serde_json::Value;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, send_get_request_to, wait_until};
 
 const MANUAL: &str = include_str!("../../../../docs/operating/operations.md");
 
 /// Returns the status code and the whole response.
 pub fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u16, String) {
     send_get_request_to(cluster.get_process(process_name).unwrap().metrics_address, path)
-}
-
-pub fn send_get_request_to(address: SocketAddr, path: &str) -> (u16, String) {
-    let mut stream = TcpStream::connect(address).unwrap();
-    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    (response.split(' ').nth(1).unwrap().parse().unwrap(), response)
 }
 
 pub fn list_field<'a>(status: &'a Value, list: &str, field: &str) -> Vec<&'a Value> {

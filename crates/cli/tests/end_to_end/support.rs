@@ -3,6 +3,8 @@
 
 use std::{
     fs,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
     ops::Deref,
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -194,6 +196,15 @@ impl JsonOutput {
         assert!(self.json["message"].is_string());
         self.json
     }
+}
+
+/// Returns the status code and the whole response.
+pub fn send_get_request_to(address: SocketAddr, path: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    (response.split(' ').nth(1).unwrap().parse().unwrap(), response)
 }
 
 pub fn query_rows(connection: &Connection, sql: &str) -> Vec<Vec<SqlValue>> {

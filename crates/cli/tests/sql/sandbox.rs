@@ -1,5 +1,6 @@
 //! Slow, huge and disallowed scripts on a node.
 
+mod batches;
 mod recording;
 mod requests;
 mod tokens;

@@ -19,7 +19,7 @@ use self::{predictions::trace_predictions, refresh::collect_refreshed_pages, sen
 use crate::{
     context::Context,
     request::load_prefetch,
-    sandbox::{Interruption, Purpose, ScriptOutput, SqlSession, Trace},
+    sandbox::{Interruption, Purpose, ScriptOutput, ScriptResult, SqlSession, Trace},
 };
 
 /// Held pages that are read ahead of the scripts on a cold cache.
@@ -134,26 +134,37 @@ async fn trace_scripts(
     let sandbox = Some(Sandbox { max_cpu_time: MAX_CPU_TIME, ..Sandbox::default() });
     let mut options = RunOptions { sandbox, discard_rows: true, ..RunOptions::default() };
     let (started_at, mut results) = (Instant::now(), TraceResults::default());
+    let mut next_position = 0;
     for (position, script) in prelude.iter().chain(scripts).enumerate() {
+        if position < next_position {
+            continue;
+        }
         if started_at.elapsed() > MAX_REQUEST_TIME {
             return Ok(results);
         }
-        let index = position.checked_sub(prelude.len());
+        let mut index = position.checked_sub(prelude.len());
         options.discard_changes = index.is_some();
         session.set_pinned(index.is_some_and(|index| index < pinned_count));
         options.allows_stubs = index.is_some_and(|index| index >= pinned_count);
         let run = async {
-            if index.is_none() {
+            let Some(index) = &mut index else {
                 let run = session.run_write(script, Purpose::Prefetch, options.clone(), true);
                 return Box::pin(run).await.map(|result| result.map(drop));
-            }
+            };
             if accepts_rows
                 && position == 0
                 && let Some(result) = rows::run_for_rows(session, script, &options).await?
             {
                 return Ok(result.map(|output| results.first_output = Some(output)));
             }
-            session.run_script(script, &options).await.map(|it| it.map(drop))
+            let end_index = if *index < pinned_count { *index + 1 } else { scripts.len() };
+            let batch = &scripts[*index..end_index];
+            let handle_result = |_: &mut Trace, result: ScriptResult| {
+                results.failures.extend(result.err().map(|error| (*index as u32, error)));
+                *index += 1;
+                next_position = prelude.len() + *index + 1;
+            };
+            session.trace_batch(batch, &options, handle_result).await.map(|it| it.map(drop))
         };
         match run.await {
             Ok(result) => results.failures.extend(index.map(|it| it as u32).zip(result.err())),

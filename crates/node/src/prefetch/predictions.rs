@@ -28,20 +28,27 @@ pub async fn trace_predictions(
     let mut trace = Trace {
         indexes: Vec::new(),
         known_pages,
-        max_page_count: SHARED_PAGE_COUNT,
+        max_page_count: SHARED_PAGE_COUNT + PAGES_PER_SCRIPT,
         is_pinned: false,
     };
     let options = RunOptions { deny_writes: true, discard_rows: true, ..RunOptions::default() };
-    for (index, script) in scripts.iter().take(MAX_SCRIPT_COUNT).enumerate() {
-        let earlier_page_count = trace.indexes.len();
-        trace.max_page_count += PAGES_PER_SCRIPT;
+    let (mut index, mut earlier_page_count) = (0, 0);
+    let end_index = scripts.len().min(MAX_SCRIPT_COUNT);
+    while index < end_index {
+        let batch = &scripts[index..end_index];
+        let mut begin_next_script = |trace: &mut Trace| {
+            (index, earlier_page_count) = (index + 1, trace.indexes.len());
+            trace.max_page_count += PAGES_PER_SCRIPT;
+        };
         session.replace_trace(Some(trace));
-        let is_interrupted = session.run_inline(script, &options).await.is_err();
+        let result =
+            session.trace_inline_batch(batch, &options, |trace, _| begin_next_script(trace)).await;
         trace = session.replace_trace(None).expect("the session has a trace");
-        if is_interrupted {
+        if result.is_err() {
             trace.indexes.truncate(if index < scripts.len() / 2 { 0 } else { earlier_page_count });
             break;
         }
+        begin_next_script(&mut trace);
     }
     trace.indexes
 }

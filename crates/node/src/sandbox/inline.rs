@@ -12,7 +12,6 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     InlinePool, PageList, ScriptResult,
-    inline_pool::SlotLease,
     inline_worker::{ConnectionId, InlineWorker},
     job::{ReadAhead, create_job},
     protocol::{
@@ -82,6 +81,8 @@ pub struct InlineRunner {
     repeated_pages: PageList,
     /// The CPU time of the last run.
     pub cpu_time: Duration,
+    /// The CPU time of a script of the last batch that has reached a limit, but has no result.
+    pub unattributed_time: Duration,
     /// Whether the last run has parsed a part of the schema, which the worker keeps.
     pub has_loaded_tables: bool,
     /// Whether another run follows the next one at once, so that other jobs should leave its worker idle.
@@ -109,6 +110,7 @@ impl InlineRunner {
             repeated_read_count: 0,
             repeated_pages: Vec::new(),
             cpu_time: Duration::ZERO,
+            unattributed_time: Duration::ZERO,
             has_loaded_tables: false,
             reserves_worker: false,
         }
@@ -148,9 +150,21 @@ impl InlineRunner {
         script: &Script,
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
+        self.run_batch(script, &[], options, &mut |_, _, _| {})
+    }
+
+    /// Runs `script`, and as many of `later_scripts` as fit the same job. Returns the result of the
+    /// last that has run. `handle_result` gets each earlier one, before the next script is traced.
+    pub fn run_batch(
+        &mut self,
+        script: &Script,
+        later_scripts: &[Script],
+        options: &RunOptions,
+        handle_result: &mut dyn FnMut(&mut Pages, ScriptResult, Duration),
+    ) -> Result<ScriptResult, Interruption> {
         let (previous, confirmed_version) = (self.connection.take(), self.confirmed_version.take());
         (self.cpu_time, self.repeated_read_count, self.repeated_pages) = Default::default();
-        self.has_loaded_tables = false;
+        (self.has_loaded_tables, self.unattributed_time) = Default::default();
         let shared_pages = {
             let pages = self.pages.0.lock();
             self.shared_overlay.create_lookup(&pages)
@@ -167,6 +181,7 @@ impl InlineRunner {
         let connection_id = **self.connection.insert(worker.create_connection_id());
         let job = InlineJob {
             job,
+            later_scripts: later_scripts.into(),
             shared_pages,
             previous_id,
             confirmed_version,
@@ -174,8 +189,12 @@ impl InlineRunner {
             connection_id,
             max_retained_bytes: pool.max_retained_bytes,
         };
-        let message = NodeMessage::RunInline(Box::new(job));
+        let mut message = NodeMessage::RunInline(Box::new(job));
+        let mut is_batch = !later_scripts.is_empty();
         let message = encode_short_message(&message).or_else(|| {
+            if let NodeMessage::RunInline(job) = &mut message {
+                (job.later_scripts, is_batch) = Default::default();
+            }
             let is_allowed = lazypage_core::count_message_bytes(script) <= MAX_VALUE_BYTES;
             is_allowed.then(|| encode_message(&message).ok())?
         });
@@ -184,17 +203,63 @@ impl InlineRunner {
             lease.release_worker(worker);
             return Err(Interruption::LimitReached);
         };
-        metrics::counter!("lazypage_inline_scripts_total").increment(1);
-        self.serve_job(lease, worker, message)
+        metrics::counter!("lazypage_inline_jobs_total").increment(1);
+        let mut message = message;
+        let (result, has_next_script) = loop {
+            match self.serve_script(&mut worker, std::mem::take(&mut message)) {
+                Ok((Ok(result), true)) => {
+                    handle_result(&mut self.pages.0.lock(), result, self.cpu_time)
+                }
+                Ok(last) => break last,
+                Err(interruption) => {
+                    if is_batch {
+                        self.unattributed_time = std::mem::take(&mut self.cpu_time);
+                    }
+                    return Err(interruption);
+                }
+            }
+        };
+        if !has_next_script || self.abandon_batch(&mut worker)? {
+            worker.reservation_end =
+                self.reserves_worker.then(|| Instant::now() + RESERVATION_TIME);
+            lease.release_worker(worker);
+        }
+        result
     }
 
-    /// Sends the encoded `message`, and then pages until the script ends.
-    fn serve_job(
+    /// Discards the further results of a batch. Returns false if `worker` must be dropped.
+    fn abandon_batch(&mut self, worker: &mut InlineWorker) -> Result<bool, Error> {
+        // SQLite's page cache gets pages that the trace lacks.
+        self.connection = None;
+        let mut message = Vec::new();
+        loop {
+            match worker.exchange_message(&std::mem::take(&mut message)).map(|reply| reply.event) {
+                Some(WorkerEvent::PageMiss(_)) => {
+                    message = encode_message(&NodeMessage::Pages(Vec::new()))?
+                }
+                Some(WorkerEvent::FinishedInline { result, cpu_time, has_next_script, .. }) => {
+                    crate::cpu_time::add_worker_time(cpu_time);
+                    if !has_next_script {
+                        self.unattributed_time = result.map_or(cpu_time, |_| Duration::ZERO);
+                        return Ok(true);
+                    }
+                }
+                _ => {
+                    self.unattributed_time = FATAL_CPU_TIME;
+                    return Ok(false);
+                }
+            }
+        }
+    }
+
+    /// Sends the encoded `message`, and then pages until a script ends. Returns its result, and whether
+    /// the worker runs another. After an outer error, `worker` must be dropped.
+    fn serve_script(
         &mut self,
-        lease: SlotLease<'_>,
-        mut worker: InlineWorker,
+        worker: &mut InlineWorker,
         mut message: Vec<u8>,
-    ) -> Result<ScriptResult, Interruption> {
+    ) -> Result<(Result<ScriptResult, Interruption>, bool), Interruption> {
+        metrics::counter!("lazypage_inline_scripts_total").increment(1);
         let mut pages = self.pages.0.lock();
         let page_size = pages.view.get_info().page_size.as_usize();
         let mut read_ahead = ReadAhead::new(MAX_UNREQUESTED_BYTES / page_size);
@@ -202,7 +267,7 @@ impl InlineRunner {
         // The pages that the script has read, by whether they came from the node's replies.
         let (mut received_indexes, mut shared_indexes) = (Vec::new(), Vec::new());
         let (mut sent_indexes, mut sent_pages) = (PageSet::default(), PageList::new());
-        let result = loop {
+        let (result, has_next_script) = loop {
             let Some(WorkerMessage { read_indexes, requested_rowids, event }) =
                 worker.exchange_message(&message)
             else {
@@ -224,11 +289,17 @@ impl InlineRunner {
             }
             let index = match event {
                 WorkerEvent::PageMiss(index) => index,
-                WorkerEvent::FinishedInline { result, cpu_time, is_full, has_loaded_tables } => {
+                WorkerEvent::FinishedInline {
+                    result,
+                    cpu_time,
+                    is_full,
+                    has_loaded_tables,
+                    has_next_script,
+                } => {
                     self.has_loaded_tables = has_loaded_tables;
                     (self.cpu_time, worker.is_full) = (cpu_time, is_full);
                     crate::cpu_time::add_worker_time(cpu_time);
-                    break result;
+                    break (result, has_next_script);
                 }
                 _ => return Err(error!(Internal, "a SQL worker lost its turn").into()),
             };
@@ -258,18 +329,20 @@ impl InlineRunner {
             read_ahead.record_batch(index, batch.len());
             message = encode_message(&NodeMessage::Pages(batch))?;
         };
-        worker.reservation_end = self.reserves_worker.then(|| Instant::now() + RESERVATION_TIME);
-        lease.release_worker(worker);
-        pages.view.confirm_shared_reads(&shared_indexes)?;
+        if let Err(error) = pages.view.confirm_shared_reads(&shared_indexes) {
+            return Ok((Err(error.into()), has_next_script));
+        }
         metrics::counter!("lazypage_shared_page_reads_total")
             .increment(shared_indexes.len() as u64);
         metrics::counter!("lazypage_requested_page_reads_total")
             .increment(received_indexes.len() as u64);
-        let result = result.ok_or(Interruption::LimitReached)?;
+        let Some(result) = result else {
+            return Ok((Err(Interruption::LimitReached), has_next_script));
+        };
         if matches!(interruption, Some(Interruption::PageMiss(_))) {
             sent_pages.retain(|(index, _)| received_indexes.contains(index));
             (self.repeated_read_count, self.repeated_pages) = (received_indexes.len(), sent_pages);
         }
-        interruption.map_or_else(|| Ok(result?), Err)
+        Ok((interruption.map_or_else(|| Ok(result?), Err), has_next_script))
     }
 }

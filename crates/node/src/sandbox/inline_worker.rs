@@ -105,10 +105,13 @@ impl InlineWorker {
         }
     }
 
-    /// Sends the encoded `message`, and blocks until the reply. After `None`, the worker must be dropped.
+    /// Sends the encoded `message`, and blocks until the reply. `message` is empty while the worker
+    /// has the turn. After `None`, the worker must be dropped.
     pub fn exchange_message(&mut self, message: &[u8]) -> Option<WorkerMessage> {
         #[cfg(target_os = "linux")]
-        self.move_to_current_processor();
+        if !message.is_empty() {
+            self.move_to_current_processor();
+        }
         self.pipes.get_mut().write_all(message).ok()?;
         read_message(&mut self.pipes, MAX_REPLY_BYTES).ok()
     }

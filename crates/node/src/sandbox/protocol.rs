@@ -41,6 +41,8 @@ pub struct Job<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct InlineJob<'a> {
     pub job: Job<'a>,
+    /// The rest of a batch. Each runs like a further job that continues the connection.
+    pub later_scripts: Cow<'a, [Script]>,
     /// Absent if the worker is to ask for every page.
     pub shared_pages: Option<SharedLookup>,
     /// The `connection_id` of the job whose connection this one continues, if the worker has it.
@@ -89,11 +91,13 @@ pub enum WorkerEvent {
     Finished(Result<ScriptResult>),
     /// `result` is absent if the script has reached an inline limit. With `is_full`, the worker has
     /// little memory for further volumes. With `has_loaded_tables`, a repetition has less to do.
+    /// With `has_next_script`, the worker keeps its turn, and runs the next of `later_scripts`.
     FinishedInline {
         result: Option<Result<ScriptResult>>,
         cpu_time: Duration,
         is_full: bool,
         has_loaded_tables: bool,
+        has_next_script: bool,
     },
     /// The next changed pages. None means that all have been sent.
     MorePages(Result<PageList>),

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{BufReader, Write},
+    io::{BufReader, BufWriter, Write},
     sync::Arc,
     time::Duration,
 };
@@ -28,7 +28,7 @@ const KEPT_BATCH_COUNT: usize = 2;
 /// The worker's end of its socket or pipes.
 pub struct Channel {
     reader: BufReader<File>,
-    writer: File,
+    writer: BufWriter<File>,
     /// For the next message.
     read_indexes: Vec<PageIndex>,
     /// Those of the running job.
@@ -39,19 +39,22 @@ impl Channel {
     pub fn new(reader: File, writer: File) -> Self {
         Self {
             reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
-            writer,
+            writer: BufWriter::new(writer),
             read_indexes: Vec::new(),
             row_fates: None,
         }
     }
 
+    /// Buffers an event after which the worker keeps its turn, since a write would wake the node.
     pub fn send_event(&mut self, event: WorkerEvent) -> Result<()> {
+        let keeps_turn = matches!(event, WorkerEvent::FinishedInline { has_next_script: true, .. });
         let read_indexes = std::mem::take(&mut self.read_indexes);
         let finished_fates = self.row_fates.take_if(|_| !matches!(event, WorkerEvent::PageMiss(_)));
         let requested_rowids =
             finished_fates.map(|fates| fates.take_requested_rowids()).unwrap_or_default();
         let message = encode_message(&WorkerMessage { read_indexes, requested_rowids, event })?;
-        Ok(self.writer.write_all(&message)?)
+        self.writer.write_all(&message)?;
+        Ok(if keeps_turn { Ok(()) } else { self.writer.flush() }?)
     }
 
     pub fn receive_message(&mut self) -> Result<NodeMessage<'static>> {
@@ -63,7 +66,7 @@ pub struct RemoteSource {
     channel: Arc<Mutex<Channel>>,
     page_size: PageSize,
     snapshot: SourceSnapshot,
-    shared_pages: Option<(Arc<SharedFrames>, SharedLookup)>,
+    shared_pages: Option<Arc<(Arc<SharedFrames>, SharedLookup)>>,
     /// The latest replies of the node: the first index, and consecutive pages.
     batches: VecDeque<(PageIndex, Vec<CompressedPage>)>,
     read_pages: PageSet,
@@ -74,7 +77,7 @@ impl RemoteSource {
     pub fn new(
         channel: Arc<Mutex<Channel>>,
         job: &Job<'_>,
-        shared_pages: Option<(Arc<SharedFrames>, SharedLookup)>,
+        shared_pages: Option<Arc<(Arc<SharedFrames>, SharedLookup)>>,
     ) -> Self {
         channel.lock().row_fates = Some(job.options.row_fates.clone());
         Self {
@@ -110,7 +113,7 @@ impl PageSource for RemoteSource {
     }
 
     fn find_page_stamp(&mut self, index: PageIndex) -> Option<PageStamp> {
-        let ((frames, lookup), mut channel) = (self.shared_pages.as_ref()?, self.channel.lock());
+        let ((frames, lookup), mut channel) = (self.shared_pages.as_deref()?, self.channel.lock());
         let stamp = lookup.find_page_stamp(frames, index);
         let stamp =
             stamp.filter(|_| channel.read_indexes.len() + 1 < lookup.max_unreported_count)?;
@@ -124,7 +127,7 @@ impl PageSource for RemoteSource {
         if let Some(found) = self.find_page(index) {
             return found.decompress_into(page);
         }
-        if let Some((frames, lookup)) = &self.shared_pages
+        if let Some((frames, lookup)) = self.shared_pages.as_deref()
             && channel.read_indexes.len() < lookup.max_unreported_count
             && lookup.read_page(frames, index, page)
         {

@@ -1,6 +1,9 @@
 //! The scripts of one request on one snapshot, outside the volume's serial path.
 
-use std::time::{Duration, Instant};
+use std::{
+    slice,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use lazypage_core::{
@@ -32,6 +35,8 @@ const MAX_REPEATED_READ_COUNT: usize = MAX_MISS_COUNT * MAX_MISS_COUNT;
 const MAX_INLINE_TIME: Duration = Duration::from_millis(50);
 /// After this much inline time, other tasks get the thread.
 const TIME_SLICE: Duration = Duration::from_millis(1);
+/// The limit on the scripts of one job. The node encodes those again that the job has no time for.
+const MAX_BATCH_LENGTH: usize = 12;
 /// The limit on the changes that later scripts see.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 
@@ -48,6 +53,8 @@ pub struct SqlSession<'a> {
     speculation: Speculation,
     inline_time: Duration,
     repeated_read_count: usize,
+    /// Set once an unknown script of a batch has reached a limit.
+    has_failed_batch: bool,
     kept_count: u64,
     /// The memory of the kept changes, of which `memory` has been charged the maximum so far.
     kept_bytes: usize,
@@ -70,6 +77,7 @@ impl<'a> SqlSession<'a> {
             speculation: Speculation::default(),
             inline_time: Duration::ZERO,
             repeated_read_count: 0,
+            has_failed_batch: false,
             kept_count: 0,
             kept_bytes: 0,
             charged_kept_bytes: 0,
@@ -110,19 +118,35 @@ impl<'a> SqlSession<'a> {
         script: &Script,
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
-        let result = self.run_inline_or_in_worker(script, options).await;
+        self.trace_batch(slice::from_ref(script), options, |_, _| {}).await
+    }
+
+    /// Like [`Self::trace_inline_batch`], with a worker of the pool for a script that needs one.
+    pub async fn trace_batch(
+        &mut self,
+        scripts: &[Script],
+        options: &RunOptions,
+        handle_result: impl FnMut(&mut Trace, ScriptResult) + Send,
+    ) -> Result<ScriptResult, Interruption> {
+        let result = self.run_inline_or_in_worker(scripts, options, handle_result).await;
         self.worker = None;
         result
     }
 
     async fn run_inline_or_in_worker(
         &mut self,
-        script: &Script,
+        scripts: &[Script],
         options: &RunOptions,
+        mut handle_result: impl FnMut(&mut Trace, ScriptResult) + Send,
     ) -> Result<ScriptResult, Interruption> {
-        match self.run_inline(script, options).await {
+        let mut index = 0;
+        let count_result = |trace: &mut Trace, result| {
+            index += 1;
+            handle_result(trace, result)
+        };
+        match self.trace_inline_batch(scripts, options, count_result).await {
             Err(Interruption::LimitReached) => {
-                self.run_in_worker(script, options, Priority::Low).await
+                self.run_in_worker(&scripts[index], options, Priority::Low).await
             }
             result => result,
         }
@@ -153,7 +177,8 @@ impl<'a> SqlSession<'a> {
         } else {
             self.runner.lock_pages().read_indexes = key.map(|_| Vec::new());
             let options = RunOptions { mode: purpose.get_run_mode(), ..options };
-            let result = self.run_inline_or_in_worker(script, &options).await?;
+            let result =
+                self.run_inline_or_in_worker(slice::from_ref(script), &options, |_, _| {}).await?;
             let mut pages = self.runner.lock_pages();
             let read_indexes = pages.read_indexes.take();
             let ScriptOutput { recorded_script, changes, .. } = match result {
@@ -213,12 +238,29 @@ impl<'a> SqlSession<'a> {
         script: &Script,
         options: &RunOptions,
     ) -> Result<ScriptResult, Interruption> {
+        self.trace_inline_batch(slice::from_ref(script), options, |_, _| {}).await
+    }
+
+    /// Runs the first of `scripts` like [`Self::run_inline`], and those after it that fit the same job.
+    /// Returns the result of the last that has run, and passes each earlier one to `handle_result`.
+    /// The session must have a trace if there are several.
+    pub async fn trace_inline_batch(
+        &mut self,
+        scripts: &[Script],
+        options: &RunOptions,
+        mut handle_result: impl FnMut(&mut Trace, ScriptResult) + Send,
+    ) -> Result<ScriptResult, Interruption> {
         let penalties = &self.context.node.penalties;
-        let owner = (self.info.volume_id, self.context.claims.device.as_str());
-        if !penalties.permits_attempt(owner, script, Instant::now()) {
+        let (owner, now) =
+            ((self.info.volume_id, self.context.claims.device.as_str()), Instant::now());
+        let permitted = (scripts.iter())
+            .take(if self.has_failed_batch { 1 } else { MAX_BATCH_LENGTH })
+            .take_while(|script| penalties.permits_attempt(owner, script, now));
+        let Some((mut script, mut later_scripts)) = scripts[..permitted.count()].split_first()
+        else {
             return Err(Interruption::LimitReached);
-        }
-        let initial_time = self.inline_time;
+        };
+        let mut initial_time = self.inline_time;
         for miss_count in 1..=MAX_MISS_COUNT {
             if self.inline_time > MAX_INLINE_TIME
                 || self.repeated_read_count > MAX_REPEATED_READ_COUNT
@@ -226,9 +268,23 @@ impl<'a> SqlSession<'a> {
                 break;
             }
             yield_if_overdue().await;
-            let result = self.runner.run_script(script, options);
-            let duration = self.runner.cpu_time;
-            self.inline_time += duration;
+            let (mut batch, start_time) = (std::mem::take(&mut later_scripts), self.inline_time);
+            let result =
+                self.runner.run_batch(script, batch, options, &mut |pages, result, cpu_time| {
+                    penalties.record_complete_run(owner, script, now);
+                    self.inline_time += cpu_time;
+                    initial_time = self.inline_time;
+                    script = batch.split_off_first().expect("the worker runs only the batch");
+                    handle_result(pages.trace.as_mut().expect("a batch is traced"), result);
+                });
+            self.inline_time += self.runner.cpu_time;
+            let (duration, unattributed_time) =
+                (self.inline_time - start_time, self.runner.unattributed_time);
+            if !unattributed_time.is_zero() {
+                // The device pays for it, and no SQL text.
+                penalties.charge_time(owner, &Script::default(), unattributed_time, Instant::now());
+                self.has_failed_batch = true;
+            }
             match result {
                 Err(Interruption::PageMiss(index)) => {
                     self.repeated_read_count += self.runner.count_repeated_reads();
@@ -240,6 +296,8 @@ impl<'a> SqlSession<'a> {
                 }
                 // A large schema takes several runs.
                 Err(Interruption::LimitReached) if self.runner.has_loaded_tables => {}
+                // Single runs find the script that has ended the worker.
+                Err(Interruption::LimitReached) if !unattributed_time.is_zero() => {}
                 Err(Interruption::LimitReached) => break,
                 result => {
                     if result.is_ok() {

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use lazypage_store::testing::{S3Fault, S3Mock};
 
 use super::{Target, start_small_cluster};
-use crate::{monitoring::send_get_request_to, support::wait_until};
+use crate::support::{send_get_request_to, wait_until};
 
 const MANUAL: &str = include_str!("../../../../../docs/operating/backup.md");
 
