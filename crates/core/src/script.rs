@@ -169,6 +169,11 @@ impl Script {
             .all(|statement| statement.expect.as_ref().is_some_and(Expectation::is_complete))
     }
 
+    /// Like [`Self::is_recorded`], but the expectations may lack the values of parent rows.
+    pub fn has_all_changes_recorded(&self) -> bool {
+        self.statements.iter().all(|it| it.expect.as_ref().is_some_and(|it| !it.is_partial))
+    }
+
     /// Returns a digest of the SQL and the parameters. Recording does not change it.
     ///
     /// Outcome records store it, so it must never change for a given script.

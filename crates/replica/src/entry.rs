@@ -139,6 +139,10 @@ pub struct OutboxEntry {
     pub(crate) resolved_sequence: u64,
     /// Whether it was sent without its keys, while an older write that it may supersede had failed.
     pub(crate) is_sent_after_failure: bool,
+    /// Whether its run on the device has recorded everything but the values of parent rows. It only saves
+    /// a sync, and so is not stored.
+    #[serde(skip)]
+    pub(crate) lacks_only_parents: bool,
     /// The script of an entry that is not stored yet.
     #[serde(skip)]
     pub(crate) new_script: Option<Arc<Script>>,
@@ -197,6 +201,7 @@ impl OutboxEntry {
             first_sequence: 0,
             resolved_sequence: 0,
             is_sent_after_failure: false,
+            lacks_only_parents: false,
             new_script: None,
             successor_token: None,
             source_script: None,
@@ -296,6 +301,11 @@ impl OutboxEntry {
         self.is_live() && !self.pending_query_keys.is_empty()
     }
 
+    /// Returns whether it [lacks its successor](Self::lacks_successor), and its token lacks none.
+    pub fn can_compute_successor(&self) -> bool {
+        self.lacks_successor() && !self.has_stale_token
+    }
+
     /// Returns the refusal that the server is asked to record, if the entry is being cancelled.
     pub fn get_cancellation(&self) -> Option<ErrorKind> {
         match &self.state {
@@ -352,6 +362,14 @@ impl OutboxEntry {
             },
             None => self.is_verified_by_commit() && !self.footprint.has_placeholder,
         }
+    }
+
+    /// Returns whether a replay is expected to reproduce its commit, so that reads need no sync for it.
+    /// Unless it [has an exact run](Self::has_exact_local_run), the replay compares the changes.
+    pub(crate) fn is_replay_expected_to_match(&self) -> bool {
+        self.has_exact_local_run()
+            || (self.lacks_only_parents
+                && !(self.footprint.has_placeholder || self.is_retry || self.is_opaque))
     }
 
     /// Returns whether its commit has the changes of its local run, apart from sequential numbers.

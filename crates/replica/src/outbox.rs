@@ -136,7 +136,9 @@ impl ReplicaState {
 
     /// Returns whether only a sync can show some committed entry exactly.
     pub fn has_commit_without_local_run(&self) -> bool {
-        !self.ledger.entries.get_index().committed_without_local_run.is_empty()
+        let entries = &self.ledger.entries;
+        (entries.select_entries(entries.get_index().committed_without_local_run.iter()))
+            .any(|entry| !entry.is_replay_expected_to_match())
     }
 
     /// Returns whether the live entries may give the database another schema than the snapshot's.
@@ -226,6 +228,9 @@ impl ReplicaState {
         check_limit("the outbox's memory in bytes", memory_bytes, MAX_OUTBOX_MEMORY_BYTES)?;
         if let Some(script) = entry.new_script.as_ref().filter(|_| !entry.is_recorded) {
             script.check_placeholders()?;
+            entry.lacks_only_parents = entry.mode == WriteMode::Checked
+                && !entry.reference.is_supplied
+                && script.has_all_changes_recorded();
         }
         entry.sequence = entries.get_next_sequence();
         self.mark_base_stale_if_failed(&mut entry);

@@ -31,6 +31,9 @@ const MAX_PRELUDE_COUNT: usize = 64;
 const MAX_PRELUDE_BYTES: usize = 128 << 10;
 /// A batch with a longer prelude waits for the requests in flight, so that more writes share one run of it.
 pub(crate) const MAX_PIPELINED_PRELUDE_COUNT: usize = 3;
+/// The unsynced writes that may lack parent rows before one carries a sync. Each uploads a prelude, and
+/// [`crate::window::WriteWindow`] permits only four of those on one snapshot.
+const MAX_PARENTLESS_WRITE_COUNT: usize = 2;
 
 /// The next step towards an empty outbox.
 #[derive(Debug)]
@@ -291,6 +294,16 @@ impl ReplicaState {
         let indexes: Vec<u16> = indexes.map(|(index, _)| index).collect();
         let prelude = if indexes.is_empty() { Vec::new() } else { prelude };
         Some((indexes, prelude))
+    }
+
+    /// Returns whether `batch` is recorded on the replica's snapshot, and the unrecorded entries are few
+    /// and lack only parent rows. The view shows those, so later writes can run on the device.
+    pub(crate) fn lacks_only_few_parents(&self, batch: &Batch) -> bool {
+        let mut unrecorded = self.iterate_live_entries().filter(|entry| entry.lacks_expectations());
+        batch.record_lsn == self.get_lsn()
+            && (unrecorded.by_ref().take(MAX_PARENTLESS_WRITE_COUNT))
+                .all(OutboxEntry::is_replay_expected_to_match)
+            && unrecorded.next().is_none()
     }
 
     /// Returns the writes of `base` before `end_sequence`.

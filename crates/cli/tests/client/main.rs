@@ -18,6 +18,7 @@ mod reads;
 mod reruns;
 mod reservations;
 mod retention;
+mod round_trips;
 mod rowids;
 mod settings;
 mod supplied_ids;

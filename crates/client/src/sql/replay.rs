@@ -84,7 +84,7 @@ fn is_prefix_of_outbox(stored: &Progress, state: &ReplicaState) -> bool {
     let entries = state.iterate_live_entries().take(stored.get_entry_count());
     entries.for_each(|entry| progress.add_entry(entry, true));
     progress.entry_digest == stored.entry_digest
-        && !(stored.has_assumed_outcome && state.has_commit_without_local_run())
+        && !(stored.has_assumed_outcome && state.count_inexact_commits() > 0)
 }
 
 impl Engine {
@@ -367,6 +367,21 @@ impl Session {
                 is_recording,
             ),
         }
+    }
+
+    /// Runs the queued `entry`, which follows the view, only to store its pending successor.
+    pub(super) fn run_for_successor(
+        &mut self,
+        entry: &OutboxEntry,
+        script: &Arc<Script>,
+    ) -> Result<()> {
+        self.allow_partial_writes();
+        let execution = self.run_entry(entry, script)?;
+        if self.is_run_showable(entry, script, &execution) {
+            self.apply_changes(execution.changes.as_ref())?;
+            self.complete_successor(entry, Some(script), false)?;
+        }
+        Ok(())
     }
 
     /// Returns whether a run of `entry` on this view could differ from its recording.

@@ -14,7 +14,7 @@ use lazypage_shard::SnapshotView;
 use super::{
     Context,
     outbox::{Decisions, LoadedWrite},
-    write::{Intent, Writer},
+    write::{Intent, RecordingShortcut, Writer},
 };
 use crate::{
     sandbox::{Purpose, SqlSession},
@@ -35,9 +35,8 @@ pub struct RecordingBase {
     pub equivalent_lsn: Option<Lsn>,
 }
 
-/// Decides leading `writes` by one run each, without expectations. That is possible while each is in
-/// `indexes` and succeeds, and the head is exactly what its device saw: a recording would only be
-/// compared with itself.
+/// Decides leading `writes` by one run each, without a recording. That is possible while each is in
+/// `indexes`, has a [`RecordingShortcut`] and succeeds.
 pub async fn commit_without_recording(
     writer: &Writer<'_>,
     writes: &[LoadedWrite],
@@ -48,14 +47,12 @@ pub async fn commit_without_recording(
     let decided_count = base.prelude.iter().take_while(|(it, _)| it.is_none()).count();
     let base_lsn = if decided_count == 0 { Some(base.lsn) } else { base.equivalent_lsn };
     let ids = base.prelude[decided_count..].iter().map(|(it, _)| it.map(|it| it.id)).collect();
+    let mut device_view: Option<(_, Vec<_>)> = base_lsn.zip(ids);
     let mut decisions = Decisions::new();
-    let Some((base_lsn, mut ids)): Option<(_, Vec<_>)> = base_lsn.zip(ids) else {
-        return decisions;
-    };
     for (index, write) in (0..).zip(writes).take_while(|(index, _)| indexes.contains(index)) {
         let ends_reservation = usize::from(index) + 1 == writes.len();
         let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation });
-        let decision = match try_commit(writer, write, base_lsn, &ids, ticket).await {
+        let decision = match try_commit(writer, write, base, device_view.as_ref(), ticket).await {
             Ok(Some(decision)) => decision,
             Ok(None) => break,
             Err(error) => {
@@ -64,7 +61,9 @@ pub async fn commit_without_recording(
             }
         };
         match decision.outcome {
-            Outcome::Committed { .. } => ids.push(write.reference.id),
+            Outcome::Committed { .. } => {
+                device_view.iter_mut().for_each(|(_, ids)| ids.push(write.reference.id))
+            }
             Outcome::Unchanged { .. } => {}
             // The device needs the recording. The usual path makes it, and finds this outcome.
             Outcome::Refused(_) => break,
@@ -74,19 +73,23 @@ pub async fn commit_without_recording(
     decisions
 }
 
-/// Runs `write` if the head is the snapshot `base_lsn` with exactly the writes `ids` applied.
+/// Runs `write` if it has a shortcut. `device_view` is a snapshot and the commits that make it what
+/// the device saw.
 async fn try_commit(
     writer: &Writer<'_>,
     write: &LoadedWrite,
-    base_lsn: Lsn,
-    ids: &[TransactionId],
+    base: &RecordingBase,
+    device_view: Option<&(Lsn, Vec<TransactionId>)>,
     ticket: Option<TicketUse>,
 ) -> Result<Option<Decision>> {
+    let Intent::Script { script, view } = &write.intent else { return Ok(None) };
     let head_lsn = writer.sequencer.get_head().snapshot.id.lsn;
-    if head_lsn.saturating_sub(base_lsn) > ids.len() as u64
-        || !write.value_digests.is_empty()
-        || !matches!(write.intent, Intent::Script { .. })
-    {
+    let device_view =
+        device_view.filter(|(lsn, ids)| head_lsn.saturating_sub(*lsn) <= ids.len() as u64);
+    // The row check of a recorded write starts at `base.lsn` at the latest.
+    let lacks_only_parents =
+        script.has_all_changes_recorded() && view.created_lsn.is_some_and(|lsn| lsn <= base.lsn);
+    if !write.value_digests.is_empty() || (device_view.is_none() && !lacks_only_parents) {
         return Ok(None);
     }
     for earlier in write.after.iter().chain(&write.requires) {
@@ -94,8 +97,25 @@ async fn try_commit(
             return Ok(None);
         }
     }
-    let Some(lsn) = writer.sequencer.match_head(base_lsn, ids) else { return Ok(None) };
-    writer.try_decide_write(write.reference, write.digest, &write.intent, ticket, Some(lsn)).await
+    let shortcut = match device_view.and_then(|(lsn, ids)| writer.sequencer.match_head(*lsn, ids)) {
+        Some(lsn) => RecordingShortcut::SameHead(lsn),
+        None if lacks_only_parents && has_prelude_succeeded(writer, base).await? => {
+            RecordingShortcut::WithoutParents
+        }
+        None => return Ok(None),
+    };
+    let LoadedWrite { reference, digest, intent, .. } = write;
+    writer.try_decide_write(*reference, *digest, intent, ticket, Some(shortcut)).await
+}
+
+/// Returns false if a write of the prelude may fail. Only a recording shows whether that blocks a later one.
+async fn has_prelude_succeeded(writer: &Writer<'_>, base: &RecordingBase) -> Result<bool> {
+    for reference in base.prelude.iter().filter_map(|(reference, _)| *reference) {
+        if writer.find_disposition(reference).await? != Some(Disposition::Success) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns whether the `writes` at `indexes` are to be recorded. The first `decided_count` writes

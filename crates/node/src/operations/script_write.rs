@@ -15,14 +15,14 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
-    error, script::Script, wire::Chunk,
+    Access, CompressedPage, ContentDigest, Error, ErrorKind, Result, TransactionId, bail, error,
+    script::Script, wire::Chunk,
 };
 use lazypage_executor::{RunMode, RunOptions, Sandbox};
 use lazypage_sequencer::Submission;
 use lazypage_shard::{PageChange, SnapshotView};
 
-use super::write::Writer;
+use super::write::{RecordingShortcut, Writer};
 use crate::{
     blocking::run_blocking,
     sandbox::{Changes, Interruption, PageList, Priority, ScriptOutput, ScriptResult, SqlSession},
@@ -68,8 +68,13 @@ impl Writer<'_> {
         submission: Submission,
         script: Arc<Script>,
         view: &WriteView,
-        required_lsn: Option<Lsn>,
+        shortcut: Option<RecordingShortcut>,
     ) -> Result<TurnResult> {
+        let (required_lsn, lacks_parents) = match shortcut {
+            Some(RecordingShortcut::SameHead(lsn)) => (Some(lsn), false),
+            Some(RecordingShortcut::WithoutParents) => (None, true),
+            None => (None, false),
+        };
         let access = self.context.claims.access;
         let is_migration = access == Access::Admin && submission.ticket.is_some();
         let options = RunOptions {
@@ -80,11 +85,11 @@ impl Writer<'_> {
             ..RunMode::Verify.into()
         };
         let row_check = RowCheck::new(script.clone(), view);
-        let run = Arc::new(ScriptRun { script, options, row_check, required_lsn });
+        let run = Arc::new(ScriptRun { script, options, row_check, required_lsn, lacks_parents });
         if let Some(turn_result) = self.submit_inline(&submission, &run).await? {
             return Ok(turn_result);
         }
-        if required_lsn.is_some() {
+        if shortcut.is_some() {
             return Ok(TurnResult::NeedsRecording);
         }
         Box::pin(self.submit_long_script(submission, &run, is_migration)).await
@@ -128,6 +133,9 @@ impl Writer<'_> {
                     // Any other result needs a run on the head, whose lookup is now cached.
                     if let (Verdict::Confirmed, Err(error)) = (verdict, unchecked.result) {
                         penalties.record_complete_run(owner, &run.script, Instant::now());
+                        if run.lacks_parents {
+                            return Ok(Some(TurnResult::NeedsRecording));
+                        }
                         let refusal = Action::Refuse(error);
                         return self.submit_action(submission.clone(), refusal).await.map(Some);
                     }

@@ -45,6 +45,15 @@ pub enum Intent {
     Undecided(Error),
 }
 
+/// Why a `checked` script can run on the head before it has been recorded.
+#[derive(Clone, Copy)]
+pub enum RecordingShortcut {
+    /// The head with this LSN is exactly what its device saw.
+    SameHead(Lsn),
+    /// Its expectations lack only the values of parent rows, which matter only to a run that fails.
+    WithoutParents,
+}
+
 /// Submits the writes of one request, all to one sequencer, so that each chains on the last.
 pub struct Writer<'a> {
     pub(super) context: &'a Context<'a>,
@@ -62,7 +71,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Returns the disposition of a write that is decided. An unknown outcome counts as a refusal.
-    async fn find_disposition(&self, reference: WriteRef) -> Result<Option<Disposition>> {
+    pub async fn find_disposition(&self, reference: WriteRef) -> Result<Option<Disposition>> {
         if let Some(disposition) = self.sequencer.find_decision(reference.id) {
             return Ok(Some(disposition));
         }
@@ -109,18 +118,18 @@ impl<'a> Writer<'a> {
         ticket: Option<TicketUse>,
     ) -> Result<Decision> {
         let decision = self.try_decide_write(reference, digest, intent, ticket, None).await?;
-        Ok(decision.expect("only a write with a required LSN needs a recording"))
+        Ok(decision.expect("only a write with a shortcut needs a recording"))
     }
 
-    /// Like [`Self::decide_write`]. With `required_lsn`, `intent` is a `checked` script without
-    /// expectations, and the result is `None` unless it can run inline on that snapshot.
+    /// Like [`Self::decide_write`]. With `shortcut`, `intent` is a `checked` script that is not
+    /// recorded, and the result is `None` unless an inline run can decide it.
     pub async fn try_decide_write(
         &self,
         mut reference: WriteRef,
         digest: Digest,
         intent: &Intent,
         ticket: Option<TicketUse>,
-        required_lsn: Option<Lsn>,
+        shortcut: Option<RecordingShortcut>,
     ) -> Result<Option<Decision>> {
         let Context { shard, claims, .. } = self.context;
         // The first write of a request is never refused for the memory of outcomes.
@@ -150,14 +159,14 @@ impl<'a> Writer<'a> {
                 _ if let Err(error) =
                     check_user_version(user_version, head.minimum_user_version) =>
                 {
-                    if required_lsn.is_some() {
+                    if shortcut.is_some() {
                         // The recording fills in a missing version.
                         return Ok(None);
                     }
                     self.submit_action(submission, Action::Refuse(error)).await
                 }
                 Intent::Script { script, view } => {
-                    self.submit_script(submission, script.clone(), view, required_lsn).await
+                    self.submit_script(submission, script.clone(), view, shortcut).await
                 }
                 Intent::Refused(error) => {
                     self.submit_action(submission, Action::Refuse(error.clone())).await

@@ -53,6 +53,8 @@ pub struct ScriptRun {
     pub row_check: RowCheck,
     /// The script has no expectations yet, and so may run only on this snapshot.
     pub required_lsn: Option<Lsn>,
+    /// A failure is not final, since a recording may add the parent rows that prevent it.
+    pub lacks_parents: bool,
 }
 
 /// What a write does once it has the turn.
@@ -91,7 +93,8 @@ pub enum TurnResult {
     NeedsRowCheck(Box<UncheckedRun>),
     /// The inline run assumed a wrong fate of a row.
     RunAgain,
-    /// The head is not the `required_lsn` of the script, or the script needs a worker.
+    /// The head is not the `required_lsn` of the script, or it `lacks_parents` and has failed, or
+    /// such a script needs a worker.
     NeedsRecording,
     /// The answer to [`Action::TakeTurn`].
     Turn(Turn),
@@ -178,7 +181,9 @@ impl Turn {
         drop(runner);
         let mut unchecked =
             UncheckedRun { result, requested_rowids, lsn: self.head.snapshot.id.lsn };
-        if run.row_check.needs_check(&unchecked) {
+        if run.row_check.needs_check(&unchecked)
+            && !(run.lacks_parents && unchecked.result.is_err())
+        {
             let verdict = match run.row_check.searches_tables(self.get_sequencer(), &unchecked) {
                 true => None,
                 false => {
@@ -190,6 +195,9 @@ impl Turn {
                 Some(Verdict::RunAgain) => return Ok(TurnResult::RunAgain),
                 None => return Ok(TurnResult::NeedsRowCheck(Box::new(unchecked))),
             }
+        }
+        if run.lacks_parents && unchecked.result.is_err() {
+            return Ok(TurnResult::NeedsRecording);
         }
         let decision = self.propose_loaded_result(unchecked.result)?;
         if matches!(decision.outcome, Outcome::Committed { .. }) {

@@ -140,6 +140,7 @@ impl Device {
         let has_growing_prelude = !batch.record_prelude.is_empty()
             && !is_held
             && !has_arriving_pages
+            && !self.state.lacks_only_few_parents(batch)
             && kinds.iter().all(|kind| *kind == SyncKind::IfRefused);
         if kinds.len() >= MAX_IMPLICIT_SYNC_COUNT && !has_growing_prelude {
             return None;
@@ -159,7 +160,8 @@ impl Device {
         // The next strict write is built on the new snapshot. A read needs it only for a write that
         // the device cannot replay exactly.
         let needs_snapshot = |entry: &OutboxEntry| {
-            entry.mode == WriteMode::Strict || (is_read_expected && !entry.has_exact_local_run())
+            entry.mode == WriteMode::Strict
+                || (is_read_expected && !entry.is_replay_expected_to_match())
         };
         if has_growing_prelude
             || live_count > MAX_UNSYNCED_WRITE_COUNT
