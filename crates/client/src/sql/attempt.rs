@@ -190,9 +190,14 @@ impl Replica {
         }
         entry.set_script(Arc::new(script));
         let rows = Rows::create_unknown();
-        engine
+        let pending = engine
             .submit_entry(entry, Submission { identity, rows, ..attempt.create_submission() })
-            .or_else(|error| self.find_earlier_success(attempt, digest, error))
+            .or_else(|error| self.find_earlier_success(attempt, digest, error))?;
+        if attempt.is_online {
+            // The replica does not move until a run has given the successor of the write's token.
+            _ = engine.fetch_successor(attempt.reference.id);
+        }
+        Ok(pending)
     }
 
     /// Returns the accesses of a write that has not run, if the schema's pages are on the device.
@@ -264,20 +269,7 @@ impl Replica {
             view = self.engine.open_view()?;
         }
         let mut session = self.open_write_session(view, attempt, may_fetch)?;
-        let execution = match self.run_with_free_rowids(&mut session, script, attempt) {
-            // The replica does not move until a run has given the successor of its token.
-            Err(error)
-                if error.kind == ErrorKind::NotResident
-                    && attempt.is_online
-                    && !may_fetch
-                    && script.based_on.is_some() =>
-            {
-                session = self.open_write_session(session.get_view().clone(), attempt, true)?;
-                let result = self.run_with_free_rowids(&mut session, script, attempt);
-                result.map_err(|cause| if cause.is_from_page_source { error } else { cause })
-            }
-            result => result,
-        }?;
+        let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
         if attempt.is_online && session.get_omission() >= Omission::Checks {
             attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));
         }

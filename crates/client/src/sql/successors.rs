@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Result,
+    Error, ErrorKind, Result, TransactionId,
     script::{ConflictKind, ReadToken, Script, Statement, TokenQuery, ViewLsn},
 };
 use lazypage_executor::{RunMode, RunOptions, is_terminal_error, list_relied_keys};
@@ -23,6 +23,21 @@ impl Engine {
             };
         }
         self.lock().state.rebase_read_token(token)
+    }
+
+    /// Fetches the pages of the write `id`, whose upload has started, if its successor is pending. So the
+    /// fetch and the commit share one round trip. After a failure, a later replay stores the successor.
+    pub(super) fn fetch_successor(self: &Arc<Self>, id: TransactionId) -> Result<()> {
+        let shared = self.lock();
+        let entry = shared.state.find_entry(id).filter(|entry| entry.can_compute_successor());
+        let Some(entry) = entry.cloned() else { return Ok(()) };
+        let Some(script) = shared.state.load_script(&entry)? else { return Ok(()) };
+        drop(shared);
+        let view = self.open_view_up_to(entry.sequence - 1)?;
+        let result = Session::open(self, view, true)?.run_for_successor(&entry, &script);
+        // A sync in the write's reply may have waited for the successor.
+        self.start_uploads();
+        result
     }
 
     /// Returns whether a pending successor may have caused `error` of the write at `sequence`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::script::Script;
-use lazypage_executor::Execution;
+use lazypage_executor::{Execution, Omission};
 
 use crate::{
     Replica,
@@ -18,15 +18,16 @@ impl Replica {
         script: &Arc<Script>,
         attempt: &Attempt,
     ) -> Option<(Session, Execution)> {
-        // Only a run gives the token that a correction on the same screen is based on, and shows
-        // whether the write uses the rows of a failed one. The server decides whether it fails.
-        let needs_run =
-            script.based_on.is_some() || self.engine.lock().state.has_unreported_failure();
-        let run_script = |view| {
-            let mut session = self.open_write_session(view, attempt, true)?;
-            let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
-            Ok((session, execution))
-        };
-        needs_run.then(|| self.engine.open_view().and_then(run_script).ok()).flatten()
+        // Only a run shows whether the write uses the rows of a failed one, so that run must precede the
+        // upload. A run also gives the successor of a token. The server decides whether the write fails.
+        let may_fetch = self.engine.lock().state.has_unreported_failure();
+        if !may_fetch && script.based_on.is_none() {
+            return None;
+        }
+        let view = self.engine.open_view().ok()?;
+        let mut session = self.open_write_session(view, attempt, may_fetch).ok()?;
+        let execution = self.run_with_free_rowids(&mut session, script, attempt).ok()?;
+        let has_skipped_writes = !may_fetch && session.get_omission() >= Omission::Writes;
+        (!has_skipped_writes).then_some((session, execution))
     }
 }
