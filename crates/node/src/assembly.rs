@@ -115,6 +115,7 @@ impl Node {
             workers: WorkerPool::new(worker_count),
             penalties: Default::default(),
             prelude_cache: PreludeCache::new(tuning.memory_cache_bytes / PRELUDE_CACHE_DIVISOR),
+            offloader: Default::default(),
             watched_volumes: Default::default(),
             math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
             sequencers: Sequencers::new(inline_pool.clone(), parts.clock),
@@ -156,6 +157,8 @@ impl Node {
             self.sequencers.run_maintenance();
             self.workers.run_maintenance();
             self.inline_pool.run_maintenance();
+            let busy_time = (self.topology.local.read_busy_time)();
+            self.offloader.run_maintenance(busy_time, self.admission.is_saturated());
             self.token_verifier.reload_keys();
             self.topology.placement.set_saturated(self.admission.is_saturated());
             self.forwarding.record_leaderships(&self.topology);

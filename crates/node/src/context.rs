@@ -7,6 +7,7 @@ use lazypage_core::{Access, Digest, Lsn, OutcomeRecord, Result, VolumeId, wire::
 use lazypage_layers::{take_read_progress, track_read_progress};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
+use tokio::time::Instant;
 
 use crate::{admission::ScheduledRequest, memory::Reservation, node::Node};
 
@@ -59,7 +60,7 @@ impl Context<'_> {
     /// the device does not time out. While it waits for a permit, the device sends no hedge.
     pub async fn run_with_progress<T>(
         &self,
-        operation: BoxFuture<'_, T>,
+        mut operation: BoxFuture<'_, T>,
         scheduled: Option<ScheduledRequest<'_>>,
     ) -> T {
         let create_frame = || match take_read_progress() {
@@ -67,7 +68,15 @@ impl Context<'_> {
             false => scheduled.as_ref()?.is_queued().then_some(Frame::Progress),
         };
         let operation = match &scheduled {
-            Some(scheduled) => Either::Left(scheduled.run_work(operation)),
+            Some(scheduled) => {
+                let mut arrival_time = Some(Instant::now());
+                Either::Left(scheduled.run_work(std::future::poll_fn(move |context| {
+                    if let Some(time) = arrival_time.take() {
+                        self.node.offloader.record_start(time);
+                    }
+                    operation.as_mut().poll(context)
+                })))
+            }
             None => Either::Right(operation),
         };
         track_read_progress(self.wait_with_frames(operation, create_frame)).await

@@ -32,6 +32,7 @@ use crate::{
     names::{NameRequest, find_other_shard, guess_shard, serve_name_request},
     node::Node,
     operations::cluster::run_cluster_operation,
+    prefetch::serve_offloaded_prefetch,
     request::{AuthorizedRequest, authenticate_token, authorize_request, check_claims},
     serving::{
         Expiry, count_error, keep_alive, send_last_frame, serve_request, serve_request_for_peer,
@@ -65,6 +66,14 @@ struct ForwardHeader {
     /// An earlier leader has received the request, and may have applied it.
     #[serde(with = "lazypage_core::format::Optional::<97>")]
     may_be_applied: bool,
+    /// An offloaded prefetch follows instead of an envelope.
+    #[serde(with = "lazypage_core::format::Required::<120>")]
+    is_offload: bool,
+}
+
+/// Returns the start of the message that has a follower of `shard_id` answer a prefetch.
+pub fn encode_offload_header(shard_id: u32) -> Vec<u8> {
+    encode_value(&ForwardHeader { shard_id, is_offload: true, ..Default::default() })
 }
 
 /// Returns the message that has the leader of `shard_id` serve `request`.
@@ -228,12 +237,14 @@ fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<S
         }
         _ => false,
     };
-    let is_connected = || {
-        let contact_time = shard.get_group().get_last_contact_time();
-        contact_time.is_some_and(|time| time.elapsed() < FOLLOWER_CONTACT_TIMEOUT)
-    };
-    (status.is_serving || (status.is_recovered && has_snapshot() && is_connected()))
-        .then_some(shard)
+    (status.is_serving || (has_snapshot() && is_current_follower(&shard))).then_some(shard)
+}
+
+/// Returns whether `shard` may serve a read of a snapshot that it has applied.
+pub fn is_current_follower(shard: &Shard) -> bool {
+    let contact_time = shard.get_group().get_last_contact_time();
+    shard.get_status().is_recovered
+        && contact_time.is_some_and(|time| time.elapsed() < FOLLOWER_CONTACT_TIMEOUT)
 }
 
 /// Relays the leader's reply. Returns false if nothing was relayed, so the request can be retried.
@@ -250,8 +261,8 @@ async fn forward_request(
         shard_id,
         is_first_request: *is_first_request,
         token: token.clone(),
-        name_request: None,
         may_be_applied: sink.has_possible_effect(),
+        ..Default::default()
     };
     let mut message = encode_value(&header);
     message.extend_from_slice(&request.encoded);
@@ -308,7 +319,17 @@ async fn forward_request(
 pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSink) {
     let mut encoded = &message[..];
     let Ok(header) = Input::Message.take_value(&mut encoded) else { return };
-    let ForwardHeader { shard_id, is_first_request, token, name_request, may_be_applied } = header;
+    let ForwardHeader {
+        shard_id,
+        is_first_request,
+        token,
+        name_request,
+        may_be_applied,
+        is_offload,
+    } = header;
+    if is_offload {
+        return Box::pin(serve_offloaded_prefetch(node, shard_id, encoded, &sink)).await;
+    }
     if may_be_applied {
         sink.mark_possible_effect();
     }

@@ -13,6 +13,7 @@ pub const TEST_HOOKS_VARIABLE: &str = "LAZYPAGE_TEST_HOOKS";
 
 const STORAGE_DELAY_FILE: &str = "object-storage-delay-ms";
 const COMPACTION_PAUSE_FILE: &str = "pause-compaction";
+const OFFLOAD_FILE: &str = "force-offload";
 const VERSION_INCREMENT_FILE: &str = "cluster-version-increment";
 
 /// A directory of hooks, which the nodes of a cluster may share.
@@ -54,6 +55,15 @@ impl TestHooks {
     /// Background compaction starts no task while this file exists (journal/results/results-storage.md).
     pub(crate) fn get_compaction_pause_file(&self) -> PathBuf {
         self.0.join(COMPACTION_PAUSE_FILE)
+    }
+
+    /// Makes the nodes that start later offload every prefetch to a follower.
+    pub fn force_offload(&self) -> io::Result<()> {
+        self.write_number(OFFLOAD_FILE, 1)
+    }
+
+    pub(crate) fn is_offload_forced(&self) -> bool {
+        self.0.join(OFFLOAD_FILE).exists()
     }
 
     /// A node claims to support this many further cluster versions, as a later release would.

@@ -5,11 +5,19 @@ use std::collections::BTreeMap;
 use lazypage_core::{Lsn, Result, VolumeId, bail, wire::DeviceInfo};
 
 use crate::{
-    Shard, SnapshotView, command::VolumeOperation, shard::convert_to_millis, state::ShardState,
+    Shard, SnapshotView,
+    command::VolumeOperation,
+    shard::convert_to_millis,
+    state::{ShardState, Volume},
 };
 
 /// A read without a lease registers its device for one to two such periods.
 const REGISTRATION_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+
+fn may_read(volume: &Volume, device: &str, lsn: Lsn) -> bool {
+    let first_lsn = volume.devices.get_record(device).map(|record| record.first_lsn);
+    lsn == 0 || lsn >= first_lsn.unwrap_or(volume.head.snapshot.id.lsn)
+}
 
 impl Shard {
     /// Fails with `SnapshotExpired` if `lsn` is below both the head and the first snapshot that
@@ -22,14 +30,27 @@ impl Shard {
     ) -> Result<()> {
         let is_permitted = |state: &ShardState| {
             // A missing volume is the read's to report.
-            let Ok(volume) = state.get_volume(volume_id) else { return true };
-            let first_lsn = volume.devices.get_record(device).map(|record| record.first_lsn);
-            lsn == 0 || lsn >= first_lsn.unwrap_or(volume.head.snapshot.id.lsn)
+            state.get_volume(volume_id).ok().is_none_or(|volume| may_read(volume, device, lsn))
         };
         if !self.catch_up_until(is_permitted).await? {
             bail!(SnapshotExpired, "snapshot {lsn} precedes the first sync of device {device:?}");
         }
         Ok(())
+    }
+
+    /// Returns those of `lsns` that the applied state retains. With `device`, they also pass
+    /// [`Self::check_device_may_read`].
+    pub fn select_readable_lsns(
+        &self,
+        volume_id: VolumeId,
+        device: Option<&str>,
+        lsns: impl Iterator<Item = Lsn>,
+    ) -> Vec<Lsn> {
+        let state = self.lock_state();
+        let Ok(volume) = state.get_volume(volume_id) else { return Vec::new() };
+        lsns.filter(|lsn| volume.check_readable(*lsn).is_ok())
+            .filter(|lsn| device.is_none_or(|device| may_read(volume, device, *lsn)))
+            .collect()
     }
 
     /// On the leader, opens the head linearizably. `device` may then read it by its LSN, as it may

@@ -44,6 +44,11 @@ impl Shard {
         Ok(self.lock_state().get_volume(volume_id)?.head)
     }
 
+    /// Returns the name of a volume in the applied state.
+    pub fn get_volume_name(&self, volume_id: VolumeId) -> Result<String> {
+        Ok(self.lock_state().get_volume(volume_id)?.name.to_string())
+    }
+
     /// Watches the applied head. The channel closes when the volume is deleted.
     pub fn watch_head(&self, volume_id: VolumeId) -> Result<watch::Receiver<VolumeHead>> {
         self.group.get_state_machine().watch_head(volume_id)

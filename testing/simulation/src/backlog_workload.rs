@@ -5,7 +5,7 @@
 //! rows behind writes that its snapshot lacks, so each fetch has a prelude.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,12 +16,12 @@ use lazypage_core::wire::{Operation, VolumeAdminOperation};
 use lazypage_core::{Access, PageSize, VolumeId};
 use lazypage_history::VolumeReader;
 use lazypage_sql_checker::{Hardware, Machine};
-use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use rand::{random, random_range};
 use tokio::time::{Instant, sleep};
 
 use crate::device::{SimulatedMachine, network::DeviceTransport};
 use crate::keys::issue_token;
+use crate::recorder::RunRecorder;
 use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::{World, retry_operation};
 
@@ -44,37 +44,6 @@ const TABLE_SQL: &str = "CREATE TABLE item(id INTEGER PRIMARY KEY, counter, padd
 const ROWS_SQL: &str = "
     WITH RECURSIVE series(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM series WHERE id + 1 < ?)
     INSERT INTO item SELECT id, 0, zeroblob(1500) FROM series";
-
-/// Records only the nodes' SQL runs, and the writes of preludes that needed none.
-#[derive(Clone, Default)]
-struct RunRecorder {
-    run_count: Arc<AtomicU64>,
-    cache_hit_count: Arc<AtomicU64>,
-}
-
-impl Recorder for RunRecorder {
-    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
-    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
-    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
-
-    fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
-        match key.name() {
-            "lazypage_inline_scripts_total" | "lazypage_worker_scripts_total" => {
-                Counter::from_arc(self.run_count.clone())
-            }
-            "lazypage_prelude_cache_hits_total" => Counter::from_arc(self.cache_hit_count.clone()),
-            _ => Counter::noop(),
-        }
-    }
-
-    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
-        Gauge::noop()
-    }
-
-    fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {
-        Histogram::noop()
-    }
-}
 
 fn open_replica(world: Arc<World>, name: &str) -> Replica {
     let Hardware { transport, platform, store, token, .. } =
@@ -162,9 +131,7 @@ async fn create_volume(world: &Arc<World>) {
 }
 
 /// Runs the workload. It panics if a write is lost, or if the nodes run too many scripts.
-pub async fn run_backlog_workload(world: Arc<World>) {
-    let recorder = RunRecorder::default();
-    assert!(metrics::set_global_recorder(recorder.clone()).is_ok());
+pub async fn run_backlog_workload(world: Arc<World>, recorder: &RunRecorder) {
     let run_count = &recorder.run_count;
     create_volume(&world).await;
     let mut replicas = Vec::new();
@@ -195,5 +162,5 @@ pub async fn run_backlog_workload(world: Arc<World>) {
         (commit_count..=MAX_SQL_RUNS_PER_COMMIT * commit_count).contains(&run_count),
         "{commit_count} commits took {run_count} SQL runs; expected 1 to {MAX_SQL_RUNS_PER_COMMIT} each"
     );
-    check_read_cost(world, &recorder).await;
+    check_read_cost(world, recorder).await;
 }

@@ -15,6 +15,7 @@ mod keys;
 mod node;
 mod operations;
 mod page_workload;
+mod recorder;
 mod run;
 mod scheduler;
 mod sql_workload;
@@ -60,6 +61,9 @@ struct Arguments {
     /// Puts the nodes in three or four zones, and also injects faults of a whole zone.
     #[arg(long = "zones")]
     has_zones: bool,
+    /// Makes the leaders offload every prefetch to a follower, as only a loaded leader does.
+    #[arg(long = "force-offload")]
+    forces_offload: bool,
 }
 
 fn main() -> ExitCode {
@@ -77,7 +81,7 @@ fn main() -> ExitCode {
 
 /// Prints one `name value` line per counter.
 fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
-    let &Arguments { workload, fault_model, has_zones, .. } = arguments;
+    let &Arguments { workload, fault_model, has_zones, forces_offload, .. } = arguments;
     // SAFETY: the call only sets a timer of this process.
     unsafe { libc::alarm(SEED_TIMEOUT_S) };
     let cpu_limit = libc::rlimit { rlim_cur: SEED_CPU_LIMIT_S, rlim_max: SEED_CPU_LIMIT_S };
@@ -106,7 +110,7 @@ fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
         let runtime = builder.build().expect("a runtime");
         let counters = runtime.block_on(async {
             clock::start_clock();
-            run::run_simulation(directory, workload, fault_model, has_zones).await
+            run::run_simulation(directory, workload, fault_model, has_zones, forces_offload).await
         });
         std::mem::forget(runtime);
         counters
@@ -154,6 +158,7 @@ fn run_seeds(arguments: &Arguments) -> ExitCode {
                 command.args(["--workload", workload.get_name()]);
             }
             command.args(arguments.has_zones.then_some("--zones"));
+            command.args(arguments.forces_offload.then_some("--force-offload"));
             let output = command.output().expect("a child process");
             if !output.status.success() {
                 failure_count.fetch_add(1, Ordering::Relaxed);

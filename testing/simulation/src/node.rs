@@ -140,6 +140,9 @@ impl Node {
         let tuning = Tuning { placement: world.placement_config.clone(), ..Tuning::default() };
         let server =
             lazypage_node::Node::assemble(parts, &tuning).expect("the node has an address");
+        if world.forces_offload {
+            server.force_offload();
+        }
         let placement = server.get_placement().clone();
         Self {
             host,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use lazypage_core::Result;
@@ -13,6 +13,7 @@ use crate::backlog_workload::run_backlog_workload;
 use crate::faults::{FaultInjector, FaultModel};
 use crate::operations::{check_successors, rebuild_cluster, run_operations};
 use crate::page_workload::PageWorkload;
+use crate::recorder::RunRecorder;
 use crate::sql_workload::SqlWorkload;
 use crate::world::{World, retry_operation};
 
@@ -54,16 +55,21 @@ pub async fn run_simulation(
     kind: Option<WorkloadKind>,
     model: Option<FaultModel>,
     has_zones: bool,
+    forces_offload: bool,
 ) -> BTreeMap<&'static str, u64> {
+    let recorder = RunRecorder::default();
+    assert!(metrics::set_global_recorder(recorder.clone()).is_ok());
     if kind == Some(WorkloadKind::Backlog) {
         let world = World::start_with_large_caches(directory).await;
-        run_backlog_workload(world.clone()).await;
+        run_backlog_workload(world.clone(), &recorder).await;
         return world.get_counters();
     }
     let drawn_kind = if random_bool(0.5) { WorkloadKind::Pages } else { WorkloadKind::Sql };
     let has_ownership = kind == Some(WorkloadKind::Operations);
-    let (drawn_model, world) =
-        (FaultModel::draw_model(), World::start(directory, has_ownership, has_zones).await);
+    let (drawn_model, world) = (
+        FaultModel::draw_model(),
+        World::start(directory, has_ownership, has_zones, forces_offload).await,
+    );
     let mut injector = FaultInjector::new(world.clone(), model.unwrap_or(drawn_model));
     match kind.unwrap_or(drawn_kind) {
         WorkloadKind::Pages => {
@@ -89,7 +95,10 @@ pub async fn run_simulation(
             }
         }
     }
-    world.get_counters()
+    let mut counters = world.get_counters();
+    counters.insert("served_offloads", recorder.served_offload_count.load(Relaxed));
+    counters.insert("failed_offloads", recorder.failed_offload_count.load(Relaxed));
+    counters
 }
 
 pub async fn inject_faults(

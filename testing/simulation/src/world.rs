@@ -45,6 +45,8 @@ pub struct World {
     pub storage: FaultyStore,
     /// Whether the nodes claim the storage and announce their starts, as real ones do.
     pub has_ownership: bool,
+    /// Whether the leaders offload every prefetch to a follower.
+    pub forces_offload: bool,
     /// If present, node N is in zone N % `zone_count`.
     pub zone_count: Option<u64>,
     /// Each node draws the base-2 logarithm of its cache size in bytes from this range.
@@ -94,9 +96,16 @@ fn draw_shard_config(start_time: Instant) -> ShardConfig {
 
 impl World {
     /// Starts a new cluster. `directory` has the token key.
-    pub async fn start(directory: PathBuf, has_ownership: bool, has_zones: bool) -> Arc<Self> {
+    pub async fn start(
+        directory: PathBuf,
+        has_ownership: bool,
+        has_zones: bool,
+        forces_offload: bool,
+    ) -> Arc<Self> {
         let zone_count = has_zones.then(|| random_range(3..=4));
-        Self { has_ownership, ..Self::new(directory, zone_count) }.bootstrap_nodes().await
+        Self { has_ownership, forces_offload, ..Self::new(directory, zone_count) }
+            .bootstrap_nodes()
+            .await
     }
 
     /// Starts a new cluster whose caches hold all pages, so that no page miss repeats a script.
@@ -143,6 +152,7 @@ impl World {
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),
             has_ownership: false,
+            forces_offload: false,
             zone_count,
             cache_size_exponents: 10..22,
             founding_nodes: (1..=3).map(|id| build_address(id, zone_count)).collect(),

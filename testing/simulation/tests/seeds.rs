@@ -107,6 +107,13 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
 }
 
 #[test]
+fn prefetches_that_followers_answer_show_no_violation() {
+    let arguments = ["--workload", "sql", "--force-offload", "--seed-count", "12"];
+    let names = ["served_offloads", "failed_offloads", "leader_changes", "early_results"];
+    assert_counters(&run_simulation(&arguments, "off"), &names);
+}
+
+#[test]
 fn contended_rows_and_reservations_show_no_violation() {
     let report = run_simulation(&["--workload", "contention", "--seed-count", "16"], "off");
     assert_counters(&report, &["reserved_writes", "resolved_commits", "compared_named_rows"]);

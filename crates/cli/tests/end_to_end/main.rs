@@ -18,6 +18,7 @@ mod history;
 mod import_export;
 mod monitoring;
 mod object_storage;
+mod offload;
 mod operations;
 mod outbox_conversion;
 mod raw_pages;

@@ -1,5 +1,6 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
+mod offload;
 mod predictions;
 mod refresh;
 mod rows;
@@ -15,7 +16,13 @@ use lazypage_core::{
 use lazypage_executor::{RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
-use self::{predictions::trace_predictions, refresh::collect_refreshed_pages, sender::PageSender};
+pub use self::offload::{Offloader, serve_offloaded_prefetch};
+use self::{
+    offload::{choose_target, offload_prefetch},
+    predictions::trace_predictions,
+    refresh::collect_refreshed_pages,
+    sender::PageSender,
+};
 use crate::{
     context::Context,
     request::load_prefetch,
@@ -41,6 +48,24 @@ pub async fn send_prefetch(
     prefetch: Prefetch,
     refreshed_lsn: Option<Lsn>,
 ) -> Result<()> {
+    let mut prefetch = load_prefetch(prefetch, context.memory)?;
+    if let Some(target) = choose_target(context, view.get_info().volume_id, &prefetch)
+        && let Some(frames) =
+            Box::pin(offload_prefetch(context, target, view, &mut prefetch, refreshed_lsn)).await
+    {
+        return context.sink.send_encoded(context.memory.charge_frames(frames)?).await;
+    }
+    answer_prefetch(context, view, prefetch, refreshed_lsn, None).await
+}
+
+/// Like [`send_prefetch`], on this node. If `base_lsns` is present, it lists all that deltas may be based on.
+async fn answer_prefetch(
+    context: &Context<'_>,
+    view: &SnapshotView,
+    prefetch: Prefetch,
+    refreshed_lsn: Option<Lsn>,
+    base_lsns: Option<&[Lsn]>,
+) -> Result<()> {
     let Prefetch {
         held,
         mut pages,
@@ -51,13 +76,14 @@ pub async fn send_prefetch(
         accepts_rows,
         predicted_script_count,
         deferred: _,
-    } = load_prefetch(prefetch, context.memory)?;
+    } = prefetch;
     let required_count = scripts.len().saturating_sub(predicted_script_count.into());
     let (scripts, predicted_scripts) = scripts.split_at(required_count);
     let (sink, info) = (context.sink, view.get_info());
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
-    let bases = bases.await?;
+    let mut bases = bases.await?;
     let (changed, mut all_held) = (merge_page_sets(&bases), merge_page_sets(&held));
+    bases.retain(|base| base_lsns.is_none_or(|lsns| lsns.contains(&base.lsn)));
     let mut known_pages = PageSet(&all_held.0 - &changed.0);
     sink.send_frame(&Frame::Revalidated { changed }).await?;
 
