@@ -65,9 +65,27 @@ define_id! {
 impl Digest {
     /// Hashes `bytes` with BLAKE3.
     pub fn hash_bytes(bytes: &[u8]) -> Self {
+        Self::truncate_hash(blake3::hash(bytes))
+    }
+
+    fn truncate_hash(hash: blake3::Hash) -> Self {
         let mut digest = [0; 16];
-        digest.copy_from_slice(&blake3::hash(bytes).as_bytes()[..16]);
+        digest.copy_from_slice(&hash.as_bytes()[..16]);
         Self(digest)
+    }
+}
+
+/// Computes [`Digest::hash_bytes`] of an input that arrives in parts.
+#[derive(Default)]
+pub struct DigestHasher(blake3::Hasher);
+
+impl DigestHasher {
+    pub fn add_bytes(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        Digest::truncate_hash(self.0.finalize())
     }
 }
 

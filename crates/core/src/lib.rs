@@ -24,7 +24,8 @@ pub use commit::{ContentDigest, Outcome, OutcomeRecord};
 pub use decoded_size::{count_memory_bytes, count_message_bytes, limit_stored_page_sets};
 pub use error::{Error, ErrorKind, ErrorReason, Result, VolumeRestore};
 pub use ids::{
-    Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,
+    Access, Digest, DigestHasher, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId,
+    VolumeId,
 };
 pub use lazypage_format as format;
 pub use page::{CompressedPage, PageContent, PageDelta, PageSize};

@@ -15,10 +15,12 @@ mod encoder;
 mod error;
 mod field;
 pub mod legacy;
+mod splice;
 
 pub use error::{DecodeError, DecodeErrorKind};
 pub use field::{FallbackVariant, Optional, Required};
 use serde::{Deserialize, Serialize};
+pub use splice::splice_sequence_field;
 
 use crate::{decoder::Decoder, encoder::Encoder};
 

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 use lazypage_format::{
     DecodeErrorKind, FallbackVariant, Input, Optional, Required, encode_value,
     legacy::{Layout, Schema},
+    splice_sequence_field,
 };
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -247,5 +248,31 @@ proptest! {
                 check_round_trip(mutated);
             }
         }
+    }
+}
+
+#[derive(Clone, Serialize)]
+struct Container {
+    name: String,
+    #[serde(with = "Optional::<3>")]
+    first: u32,
+    elements: Vec<(u32, String)>,
+    #[serde(with = "Optional::<40>")]
+    last: u64,
+}
+
+proptest! {
+    #[test]
+    fn a_spliced_sequence_has_the_encoding_of_the_whole_struct(
+        name in "a?",
+        first in 0..2_u32,
+        elements in prop::collection::vec((0..300_u32, "b?"), 0..300),
+        last in 0..2_u64,
+    ) {
+        let whole = Container { name, first, elements, last };
+        let record = encode_value(&Container { elements: Vec::new(), ..whole.clone() });
+        let (mut spliced, suffix) = splice_sequence_field(record, 4, whole.elements.len());
+        spliced.extend(whole.elements.iter().flat_map(encode_value).chain(suffix));
+        prop_assert_eq!(spliced, encode_value(&whole));
     }
 }

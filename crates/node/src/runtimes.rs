@@ -1,23 +1,40 @@
-//! The runtimes of work that must not wait behind the queued requests of the main runtime.
+//! The main runtime, and those of work that must not wait behind its queued requests.
 //!
 //! There, a flush would fall behind the commits of a busy node, and late Raft messages would cost
 //! it its leaderships.
+//!
+//! Tokio starts a blocking thread whenever none is idle, and wakes the idle ones in turn, so under
+//! constant load none exits. Each keeps about 10 MB of free memory, so every pool has a small limit.
 
 use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const CORES_PER_THREAD: usize = 4;
+/// A node has permits for 16 reads of its disk cache and 16 of local objects, and a store for 16 reads
+/// and 8 writes. So a stalled disk cannot block the further threads, which are for computations.
+const DISK_THREAD_COUNT: usize = 56;
+const COMPUTE_THREAD_COUNT: usize = 8;
 
 /// With two threads, a long compaction leaves one to the flushes.
 static BACKGROUND_RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| create_runtime("lazypage-storage", 2));
 static PEER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| create_runtime("lazypage-peer", 1));
 
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Creates the runtime of a server's requests, whose blocking threads do all reads of files.
+pub fn create_main_runtime() -> std::io::Result<Runtime> {
+    let thread_count = DISK_THREAD_COUNT + COMPUTE_THREAD_COUNT.max(count_cores());
+    Builder::new_multi_thread().max_blocking_threads(thread_count).enable_all().build()
+}
+
 fn create_runtime(thread_name: &str, min_thread_count: usize) -> Runtime {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
-        .worker_threads((core_count / CORES_PER_THREAD).max(min_thread_count))
+        .worker_threads((count_cores() / CORES_PER_THREAD).max(min_thread_count))
+        .max_blocking_threads(COMPUTE_THREAD_COUNT)
         .thread_name(thread_name)
         .enable_all()
         .build()
@@ -32,4 +49,29 @@ pub fn get_background_runtime() -> Handle {
 /// Returns the runtime for the connections that other nodes open.
 pub fn get_peer_runtime() -> Handle {
     PEER_RUNTIME.handle().clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::HashSet, thread, time::Duration};
+
+    use futures::future::try_join_all;
+
+    use super::*;
+
+    #[test]
+    fn burst_of_blocking_tasks_starts_a_bounded_number_of_threads() {
+        let main_runtime = create_main_runtime().unwrap();
+        for runtime in [main_runtime.handle().clone(), get_background_runtime(), get_peer_runtime()]
+        {
+            let get_thread_id = || {
+                thread::sleep(Duration::from_millis(50));
+                thread::current().id()
+            };
+            let tasks = (0..500).map(|_| runtime.spawn_blocking(get_thread_id));
+            let thread_ids = runtime.block_on(try_join_all(tasks)).unwrap();
+            let thread_count = HashSet::<_>::from_iter(thread_ids).len();
+            assert!(thread_count <= 64 + count_cores(), "{thread_count} threads");
+        }
+    }
 }

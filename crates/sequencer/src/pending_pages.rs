@@ -8,6 +8,9 @@ use std::collections::{HashMap, VecDeque};
 use bytes::Bytes;
 use lazypage_core::PageIndex;
 
+/// Without a pending commit, the collections keep room for this many pages.
+const MAX_IDLE_CAPACITY: usize = 64;
+
 /// Uncompressed pages on top of an applied snapshot.
 #[derive(Default)]
 pub struct PendingPages {
@@ -43,6 +46,10 @@ impl PendingPages {
             if self.pages.get(&index).is_some_and(|(latest, _)| *latest == count) {
                 self.pages.remove(&index);
             }
+        }
+        if self.versions.is_empty() {
+            self.versions.shrink_to(MAX_IDLE_CAPACITY);
+            self.pages.shrink_to(MAX_IDLE_CAPACITY);
         }
     }
 

@@ -98,6 +98,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.schedule.queue.count_jobs() > 0
     }
 
+    /// Returns whether a write has the turn.
+    pub fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
     /// Returns whether the sequencer can be dropped without an effect on any write or ticket.
     pub fn is_quiescent(&mut self, now: Time) -> bool {
         let Ok(applied_count) = self.applied_count else { return true };

@@ -34,7 +34,7 @@ pub struct CaptureSummary {
 }
 
 impl CaptureSummary {
-    /// Verifies and decodes the state that [`Shard::capture_state`] has returned.
+    /// Verifies and decodes the encoding of a state from [`Shard::capture_state`].
     pub async fn decode(state: &[u8]) -> Result<Self> {
         let Checkpoint { header, volumes } = Checkpoint::decode(state).await?;
         Ok(Self {
@@ -62,19 +62,13 @@ impl Shard {
     pub async fn capture_state(
         &self,
         known_version: Option<Digest>,
-    ) -> Result<(Digest, Option<Bytes>)> {
+    ) -> Result<(Digest, Option<Checkpoint>)> {
         self.check_recovery_complete().await?;
         let term = self.get_serving_term()?;
-        let (version, checkpoint) = {
-            let state = self.lock_state();
-            let position = (term, state.change_counts.commands, state.header.time);
-            let version = Digest::hash_bytes(&encode_value(&position));
-            (version, (Some(version) != known_version).then(|| Checkpoint::capture_state(&state)))
-        };
-        match checkpoint {
-            Some(checkpoint) => Ok((version, Some(checkpoint.encode().await))),
-            None => Ok((version, None)),
-        }
+        let state = self.lock_state();
+        let position = (term, state.change_counts.commands, state.header.time);
+        let version = Digest::hash_bytes(&encode_value(&position));
+        Ok((version, (Some(version) != known_version).then(|| Checkpoint::capture_state(&state))))
     }
 
     /// On the leader, reads `range` of an object of a captured state. It fails with `SnapshotExpired`

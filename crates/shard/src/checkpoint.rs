@@ -1,20 +1,24 @@
 //! Checkpoints: a shard's whole state as one object. A Raft snapshot is only a pointer to it.
 //!
 //! Layout: a version byte, the header, the volume count, each volume, and a 16-byte digest of all
-//! that. Encoding and decoding yield between volumes, so a large shard does not block its thread.
+//! that. Encoding and decoding yield regularly, so a large shard does not block its thread.
 
-use std::sync::Arc;
+use std::{
+    iter::{from_fn, once},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lazypage_core::{
-    Digest, Error, Result, UploadPriority, bail, error,
+    Digest, DigestHasher, Error, Result, UploadPriority, bail, error,
     format::{
-        DecodeError, append_value,
+        DecodeError, append_value, encode_value,
         legacy::{
             Layout, Schema,
             server::{SHARD_HEADER, VERSION1_SHARD_HEADER, VERSION1_VOLUME, VOLUME},
         },
+        splice_sequence_field,
     },
 };
 use lazypage_layers::{PendingPuts, create_object};
@@ -30,6 +34,9 @@ use crate::{
 const CHECKPOINT_VERSION: u8 = 4;
 const POINTER_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "shard checkpoint";
+const CHUNK_BYTES: usize = 64 << 10;
+/// The tag of [`Volume::tail`].
+const TAIL_TAG: u32 = 3;
 
 pub(crate) fn convert_storage_error(cause: object_store::Error) -> Error {
     error!(Unavailable, "object storage request failed: {cause}")
@@ -82,6 +89,19 @@ pub(crate) async fn list_checkpoints(
     Ok(objects.iter().filter_map(|meta| CheckpointId::parse_path(&meta.location)).collect())
 }
 
+/// Returns the encoding of `volume` in parts. A long tail has one part for each write.
+fn encode_volume(volume: &Volume) -> impl Iterator<Item = Vec<u8>> + Send {
+    let (record, entries) = match volume.tail.get_byte_count() > CHUNK_BYTES as u64 {
+        true => {
+            let without_tail = Volume { tail: Default::default(), ..volume.clone() };
+            (encode_value(&without_tail), volume.tail.get_entries())
+        }
+        false => (encode_value(volume), &[][..]),
+    };
+    let (prefix, suffix) = splice_sequence_field(record, TAIL_TAG, entries.len());
+    once(prefix).chain(entries.iter().map(encode_value)).chain(once(suffix))
+}
+
 /// The state of a shard after one command.
 #[derive(Debug)]
 pub struct Checkpoint {
@@ -95,16 +115,35 @@ impl Checkpoint {
     }
 
     pub(crate) async fn encode(&self) -> Bytes {
-        let mut output = vec![CHECKPOINT_VERSION];
-        append_value(&mut output, &self.header);
-        append_value(&mut output, &self.volumes.len());
-        for volume in &self.volumes {
-            append_value(&mut output, volume);
+        let mut output = Vec::new();
+        for chunk in self.encode_chunks() {
+            output.extend_from_slice(&chunk);
             consume_budget().await;
         }
-        let digest = Digest::hash_bytes(&output);
-        output.extend_from_slice(&digest.0);
         output.into()
+    }
+
+    /// Returns the encoding in chunks, and encodes each only when it is requested. A chunk exceeds
+    /// 64 KiB by at most one write, or one volume without its writes.
+    pub fn encode_chunks(&self) -> Box<dyn Iterator<Item = Bytes> + Send + '_> {
+        let mut header = vec![CHECKPOINT_VERSION];
+        append_value(&mut header, &self.header);
+        append_value(&mut header, &self.volumes.len());
+        let mut parts = once(header).chain(self.volumes.iter().flat_map(|it| encode_volume(it)));
+        let mut unfinished_hasher = Some(DigestHasher::default());
+        Box::new(from_fn(move || {
+            let hasher = unfinished_hasher.as_mut()?;
+            let Some(mut chunk) = parts.next() else {
+                return Some(unfinished_hasher.take()?.compute_digest().0.to_vec().into());
+            };
+            while chunk.len() < CHUNK_BYTES
+                && let Some(part) = parts.next()
+            {
+                chunk.extend_from_slice(&part);
+            }
+            hasher.add_bytes(&chunk);
+            Some(chunk.into())
+        }))
     }
 
     pub(crate) async fn decode(input: &[u8]) -> Result<Self> {

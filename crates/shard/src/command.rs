@@ -24,7 +24,7 @@ use crate::{
     Delegation, RebuildReport, RetiredName,
     background::HotPages,
     format::{convert_decode_error, split_version},
-    shared_input::{deserialize_deltas, share_input},
+    shared_input::{deserialize_deltas, deserialize_pages, share_input},
     state::{LINEAGE_CLUSTER_VERSION, Lineage, RetiredNames, ValuePart, Volume, version1},
 };
 
@@ -331,6 +331,7 @@ pub(crate) struct TailCommit {
     /// Set when the write is applied.
     pub page_size: PageSize,
     pub page_count: u32,
+    #[serde(deserialize_with = "deserialize_pages")]
     pub pages: Vec<(PageIndex, CompressedPage)>,
     #[serde(deserialize_with = "deserialize_deltas")]
     pub deltas: Vec<(PageIndex, PageDelta)>,

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::object_file::{
@@ -74,6 +75,8 @@ pub(crate) struct LocalFiles {
     /// Each key has one position, which keeps the file that was opened last.
     open_files: Vec<Mutex<Option<Arc<OpenFile>>>>,
     read_permits: Arc<Semaphore>,
+    /// The runtime that opened the directory. Reads from all runtimes share its blocking threads.
+    runtime: Option<Handle>,
     health: Arc<DiskHealth>,
 }
 
@@ -85,6 +88,7 @@ impl LocalFiles {
             directory: id.path.clone().into(),
             open_files: (0..MAX_OPEN_FILE_COUNT).map(|_| Mutex::default()).collect(),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            runtime: Handle::try_current().ok(),
             health: Arc::default(),
         })
     }
@@ -123,7 +127,8 @@ impl LocalFiles {
             Some((info, content))
         };
         let health = self.health.clone();
-        let task = tokio::task::spawn_blocking(move || {
+        let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
+        let task = runtime.spawn_blocking(move || {
             let (_permit, start_time) = (permit, Instant::now());
             let result = read_file();
             health.record_read(start_time.elapsed(), Instant::now());

@@ -128,7 +128,7 @@ fn run_server(pages: MemoryPages, server: impl Future<Output = Result<()>>) -> R
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     configure_server_memory(pages);
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = lazypage_node::create_main_runtime()?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
     runtime.shutdown_background();

@@ -28,6 +28,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{Lifecycle, Weighter};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
@@ -114,6 +115,8 @@ pub(crate) struct BlockCache {
     pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
     request_permits: Semaphore,
     disk_read_permits: Semaphore,
+    /// The runtime that opened the cache. Reads from all runtimes share its blocking threads.
+    runtime: Option<Handle>,
     statistics: Mutex<StorageStatistics>,
 }
 
@@ -152,6 +155,7 @@ impl BlockCache {
             pending: Mutex::default(),
             request_permits: Semaphore::new(options.max_concurrent_requests.max(1)),
             disk_read_permits: Semaphore::new(MAX_CONCURRENT_DISK_READS),
+            runtime: Handle::try_current().ok(),
             statistics: Mutex::default(),
             options,
         })
@@ -507,7 +511,8 @@ impl BlockCache {
             };
             keys.map(read_block).collect::<Option<Arc<[Bytes]>>>()
         };
-        let blocks = tokio::task::spawn_blocking(read_blocks).await.ok()??;
+        let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
+        let blocks = runtime.spawn_blocking(read_blocks).await.ok()??;
         self.statistics.lock().disk_hits += blocks.len() as u64;
         Some(blocks)
     }

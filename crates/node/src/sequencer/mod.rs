@@ -71,7 +71,7 @@ pub struct Sequencer {
     /// Dates each write when it is decided.
     clock: Clock,
     machine: Mutex<Machine>,
-    /// Holds the pending pages. Only the owner of the turn locks it.
+    /// Holds the pending pages. During a turn, only its owner waits for this lock.
     runner: Mutex<InlineRunner>,
     /// Whether the volume is written so often that `runner` keeps its connection between writes.
     is_hot: AtomicBool,
@@ -262,6 +262,18 @@ impl Sequencer {
         }
     }
 
+    /// Frees the pages of the applied commits, unless a turn reads them on top of an older snapshot.
+    /// Call it after each of those commits and turns, since the volume may get no further write.
+    fn release_applied_pages(&self) {
+        // No turn starts while the machine is locked, and the next one opens the applied head.
+        let machine = self.machine.lock();
+        if !machine.has_turn()
+            && let Ok(applied_count) = machine.get_applied_count()
+        {
+            self.runner.lock().lock_pages().overlay.prune_pages(applied_count);
+        }
+    }
+
     /// Queues the result of an entry for the machine. Only the owner of the turn calls this.
     fn watch_proposal(self: &Arc<Self>, result: Pending<()>) {
         let mut proposals = self.proposals.lock();
@@ -302,6 +314,7 @@ impl Sequencer {
                 Step::Fail(job, error) => (job.reply, Err(error)),
                 Step::Idle(time) => {
                     time.into_iter().for_each(|time| self.start_timer(time));
+                    self.release_applied_pages();
                     return false;
                 }
             };
@@ -355,6 +368,7 @@ async fn report_results(sequencer: Arc<Sequencer>, mut result: Pending<()>) {
             return sequencer.handle_failure(error);
         }
         sequencer.update_machine(|machine, _| machine.handle_applied());
+        sequencer.release_applied_pages();
         let mut proposals = sequencer.proposals.lock();
         match proposals.as_mut().and_then(VecDeque::pop_front) {
             Some(next_result) => result = next_result,

@@ -1,7 +1,9 @@
 //! Tests of the pure state and of its stored formats.
 
 use futures::executor::block_on;
-use lazypage_core::{CompressedPage, Digest, ErrorKind, Outcome, OutcomeRecord, TransactionId};
+use lazypage_core::{
+    CompressedPage, Digest, ErrorKind, Outcome, OutcomeRecord, TransactionId, format::encode_value,
+};
 use lazypage_layers::{CacheOptions, LayerStore};
 use proptest::{collection::vec, prelude::*};
 
@@ -269,4 +271,31 @@ proptest! {
         let is_applied = Command::decode(&input.clone().into()).is_ok_and(|c| state.apply_command(c).is_ok());
         prop_assert_eq!(state.get_volume(ID).unwrap().head.outcome_count, u64::from(is_applied));
     }
+}
+
+#[test]
+fn a_long_tail_is_encoded_in_short_chunks() {
+    for commit_count in [0, 1, 100, 5000] {
+        let mut state = create_state();
+        for clock_ms in 1..=commit_count {
+            state.apply_command(create_commit(&state, clock_ms)).unwrap();
+        }
+        take_lease(&mut state, "tablet", 1, Vec::new()).unwrap();
+        let checkpoint = Checkpoint::capture_state(&state);
+        let chunks = Vec::from_iter(checkpoint.encode_chunks());
+        assert!(chunks.iter().all(|chunk| chunk.len() < 128 << 10));
+        let (encoded, expected_volume) = (chunks.concat(), encode_value(&checkpoint.volumes[0]));
+        assert!(encoded[..encoded.len() - size_of::<Digest>()].ends_with(&expected_volume));
+        block_on(Checkpoint::decode(&encoded)).unwrap();
+    }
+}
+
+#[test]
+fn the_pages_of_a_tail_share_the_buffer_of_their_command() {
+    let mut state = create_state();
+    let buffer = create_commit(&state, 1).encode();
+    state.apply_command(Command::decode(&buffer).unwrap()).unwrap();
+    let entry = &state.get_volume(ID).unwrap().tail.get_entries()[0];
+    let (_, page) = &entry.commit.as_ref().unwrap().pages[0];
+    assert!(buffer.as_ptr_range().contains(&page.0.as_ptr()));
 }

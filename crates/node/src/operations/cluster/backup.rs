@@ -75,7 +75,12 @@ pub async fn run_backup_part(context: &Context<'_>, operation: &BackupOperation)
         BackupOperation::CaptureShard { known_version, .. } => {
             let (version, state) = shard.capture_state(*known_version).await?;
             send_bytes(sink, version.0.to_vec().into()).await?;
-            send_bytes(sink, state.unwrap_or_default()).await
+            // The state includes the shard's whole backlog, so it is never encoded at once.
+            let Some(state) = state else { return Ok(()) };
+            for chunk in state.encode_chunks() {
+                send_bytes(sink, chunk).await?;
+            }
+            Ok(())
         }
         BackupOperation::ReadObject { object: name, .. } => {
             let object = StoredObject::from_backup_name(name)
