@@ -24,6 +24,12 @@ and two nodes in one run with one shard. They start again.
 **Proposed fix.** Add the unflushed bytes of all of a node's shards to the `Low` limit. Under pressure, run only compactions that free more than they write, after the flush.
 Count running puts against the reserve. Let a checkpoint hold the tail if the flush is refused.
 
-**Case.** `storage/full_disk_keeps_log_after_purge`.
+**Tests.** `live_entries_count_twice_towards_low_space` in `crates/consensus/src/wal/tests.rs` for cause 1. `storage/full_disk_keeps_log_after_purge` for the rest, as a racy failure.
 
 **Fix.** `Low` now counts the live entries of all groups as used space. The case passed in 5 of 5 runs, without an exit. Compactions and concurrent puts can still take the reserve.
+
+**The case is a race.** It was required to pass after those five runs, and then failed in 2 of 24 on a loaded machine. Both times the stores refused the flush's layer with
+7 MiB free, and over 50 MiB of log remained. That fits cause 2: the disks fill at about the eighth flush, which starts a tier merge of every volume. The merge was not traced.
+
+Cancelling a compaction under pressure was considered, and not built. One output object has 16 MiB, and only 19 MiB lie between `Low` and the reserve on these disks.
+The log's disk also says nothing about a store on another disk. A complete fix needs the store to keep the unflushed bytes free of compaction outputs.

@@ -2,8 +2,8 @@
 mount namespace. Eight clients commit rows of 1 MB to eight volumes until they are refused. Exited servers are
 restarted, as systemd does. The operator purges two of the volumes, which have a quarter of the data.
 Expected (operations.md, "Full disks"): the backlog is flushed, the log shrinks, and commits continue.
-Fault: the stores reach their reserve before the shard has stored a checkpoint. The log then keeps a large
-part of each disk, and the purge does not make the cluster writable.
+Fault (K721): a compaction races with the last flush. If it takes the stores' free space first, no checkpoint is
+stored. The log then keeps a large part of each disk, and the purge does not make the cluster writable.
 """
 
 import os

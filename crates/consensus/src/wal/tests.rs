@@ -177,6 +177,26 @@ async fn nearly_full_disk_deletes_purged_entries_early() {
 }
 
 #[tokio::test]
+async fn live_entries_count_twice_towards_low_space() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(Some(80_000));
+    let wal = Arc::new(Wal::open(1, disk.open_handle(), 200_000).await.unwrap());
+    let writer = wal.clone();
+    tokio::spawn(async move { writer.run_writer().await });
+    // The limit is 10,000 free bytes. After the second append, only a copy of the entries exceeds it.
+    for (record, expected) in [
+        (build_append(0, 20_000), DiskPressure::None),
+        (build_append(1, 20_000), DiskPressure::Low),
+        (Record::Purge(LogId::new(1, 1)), DiskPressure::None),
+    ] {
+        wal.write_records(0, [record]);
+        wal.flush().await.unwrap();
+        tokio::task::yield_now().await;
+        assert_eq!(wal.get_disk_pressure(), expected);
+    }
+}
+
+#[tokio::test]
 async fn missing_segment_is_detected() {
     let disk = MemoryDisk::new(0);
     write_operations(&*open_wal(disk.open_handle()).await, vec![(0, 5, 200); 12]).await;
