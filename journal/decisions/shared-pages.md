@@ -101,6 +101,6 @@ So its row above cannot be reproduced, and this paragraph is all that remains of
 The likely cause is the table above: another core costs 50 µs per round trip and cold caches, and the overloaded leader has no idle core. That was not confirmed.
 
 **One job for all scripts of a request was not built.** A wake has about six scripts that could share a job. At 7 µs per round trip and four system calls
-per job, that would save an estimated 20 µs per commit.
+per job, that would save an estimated 20 µs per commit. It was built later: [worker-batches](worker-batches.md).
 
 **Wrong guess.** The plan took the round trips' number for the cost. Pinning removes most of each round trip's cost in twenty lines.

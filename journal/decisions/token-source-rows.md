@@ -51,4 +51,18 @@ accepts, since the rowid ends an entry. The program is the same without a token,
 
 A `script` write without a token pays too: a count over a join of 500 by 500 rows took 6.9 ms in place of 4.4. With 60 such scripts of 4 million rows each,
 `slow_scripts_of_one_device_leave_the_volume_to_another` then reached the workers' queue timeout of 20 s on a machine with a load of about 100. That test is unchanged, and now runs alone.
-Skipping the reports where neither a token nor a prefetch needs them is not built.
+
+## Without a token
+The instruction that loads a reported rowid now skips itself and the report if there is no visitor, unless it can read a page: for an index entry with
+overflow pages, or a virtual table. So a prefetch reads the same pages as before, and needs no mode of its own. A guard around all reports would have needed one.
+
+Instructions under callgrind, for SQLite alone at `-O2`, on 20,000 rows:
+
+| Query without a token | Before | After | Change |
+| --- | --- | --- | --- |
+| `count(*)` of all index entries | 6,940,000 | 4,589,000 | -34% |
+| `count(*)` of 600 index entries, with its compilation | 325,000 | 255,000 | -22% |
+| `sum` of all rows | 9,907,000 | 8,967,000 | -9% |
+| GROUP BY of all rows, by an index | 13,456,000 | 11,065,000 | -18% |
+
+The skipping instruction remains. A device's read always computes a token, so the first table still applies to it.

@@ -36,3 +36,39 @@ That is 4 and 8% of the servers' time, and 11 and 17% of the workers'. Both vari
   and get about 16,000 pages a second (estimated). So a volume's schema pages leave them between two of its wakes. A larger share for the tables, at the cost of the blocks, was not tried.
   With a store on the same machine, the kernel caches many of those blocks too.
 - ANALYZE gives most volumes their own copy of each statement ([shared-schemas](shared-schemas.md#what-remains)).
+
+## Second round
+This replaces the design above.
+
+In a full-size profile of commit `3842cda2`, loading catalogs took 4.7% of the servers' CPU time, compiling 5.3% and evicting 1.2%. The code shows three causes.
+
+- A load takes about 2 ms (estimated), as long as the timeout. So the jobs that waited behind one load moved their volumes, and loaded those.
+- Overlapping jobs of one volume went to the first idle worker, although one wake has such jobs.
+- Jobs waited only for a *full* worker. With more memory, each volume is therefore loaded in several workers, until those are full too.
+
+Each release also woke every waiting thread.
+
+| The home worker | Now |
+| --- | --- |
+| Has a heap of at most 32 MiB, whatever its budget | A job takes another idle worker, as before. That is the case of `morning.toml` |
+| Has a larger heap, and is busy | The job waits for that slot alone. The volume's waiting time accumulates, and decays by 4 ms a second |
+| The volume has waited for 4 ms | It also uses the next worker after its home, and so on. It loses one such worker every 10 s. Its home stays |
+| Is reserved | The next worker takes its place |
+
+The further workers are always the same ones, so a volume that needs one again is likely to find its catalog there.
+The threshold is the rule of ski rental: a volume waits for about as long as a load with its statements would take.
+
+The load is that of [worker-batches](worker-batches.md#batches), with `inline_sql_memory_bytes` of 600 MB. Every volume had been used before. Each column is one run.
+
+| Percent of the samples | Before | After |
+| --- | --- | --- |
+| Compiling | 7.2 | 3.4 |
+| Loading catalogs | 3.4 | 1.9 |
+| Evicting | 1.2 | 0.5 |
+| SQLite's instructions, for comparison | 14.1 | 14.5 |
+| Workers' CPU time per commit, µs | 1,039 | 876 |
+
+The machine was overloaded, with load averages of 157 and 309. The runs reached 454 and 242 commits/s, so the totals of 2.51 and 2.65 ms per commit are not comparable.
+A descheduled worker makes its volumes wait and spread, which probably causes most of the remaining loads.
+
+**Costs.** A job can wait 4 ms instead of 2, and that still blocks its thread. An asynchronous wait was not built, since the serial path of a volume does not yield.

@@ -292,12 +292,12 @@ impl InlineRunner {
                 WorkerEvent::FinishedInline {
                     result,
                     cpu_time,
-                    is_full,
+                    has_many_catalogs,
                     has_loaded_tables,
                     has_next_script,
                 } => {
                     self.has_loaded_tables = has_loaded_tables;
-                    (self.cpu_time, worker.is_full) = (cpu_time, is_full);
+                    (self.cpu_time, worker.has_many_catalogs) = (cpu_time, has_many_catalogs);
                     crate::cpu_time::add_worker_time(cpu_time);
                     break (result, has_next_script);
                 }

@@ -27,6 +27,8 @@ use super::{
 pub const FATAL_HEAP_BYTES: usize = 32 << 20;
 /// A worker keeps the schemas and statements of this many volumes, if its memory suffices.
 const MAX_VOLUME_COUNT: usize = 4096;
+/// The heap of about 120 catalogs with their statements. Even the smallest worker may keep more.
+const MANY_CATALOGS_BYTES: isize = 32 << 20;
 /// No further script of a batch starts after this CPU time, so that the node's thread can yield.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(1);
 
@@ -80,7 +82,7 @@ pub fn serve_inline_jobs(descriptors: WorkerDescriptors) -> Result<std::convert:
             channel.lock().send_event(WorkerEvent::FinishedInline {
                 result,
                 cpu_time,
-                is_full: get_heap_growth() > max_retained_bytes / 4 * 3,
+                has_many_catalogs: get_heap_growth() > MANY_CATALOGS_BYTES,
                 has_loaded_tables: pool.count_loading_steps() > step_count,
                 has_next_script: next_script.is_some(),
             })?;

@@ -38,8 +38,8 @@ pub struct InlineWorker {
     processor: Option<usize>,
     /// Newest first.
     kept_connections: VecDeque<Weak<u64>>,
-    /// Whether its retained heap was near the limit after its last job.
-    pub is_full: bool,
+    /// Whether its heap was large after its last job.
+    pub has_many_catalogs: bool,
     /// Until then, it waits for the next write of a sequencer, whose page cache it has.
     pub reservation_end: Option<Instant>,
 }
@@ -47,8 +47,15 @@ pub struct InlineWorker {
 impl InlineWorker {
     fn new(process: Child, pipes: NodePipes) -> Self {
         let pipes = BufReader::with_capacity(READ_BUFFER_BYTES, pipes);
-        let (processor, kept_connections, is_full) = Default::default();
-        Self { process, pipes, processor, kept_connections, is_full, reservation_end: None }
+        let (processor, kept_connections, has_many_catalogs) = Default::default();
+        Self {
+            process,
+            pipes,
+            processor,
+            kept_connections,
+            has_many_catalogs,
+            reservation_end: None,
+        }
     }
 
     pub fn start(shared_memory: Option<BorrowedFd<'_>>) -> Result<Self> {

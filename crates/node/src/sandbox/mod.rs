@@ -10,6 +10,7 @@ mod heap_limit;
 mod inline;
 mod inline_pool;
 mod inline_process;
+mod inline_slots;
 mod inline_worker;
 mod job;
 mod penalties;

@@ -89,13 +89,13 @@ pub enum WorkerEvent {
     PageMiss(PageIndex),
     /// The outer error is not the script's own.
     Finished(Result<ScriptResult>),
-    /// `result` is absent if the script has reached an inline limit. With `is_full`, the worker has
-    /// little memory for further volumes. With `has_loaded_tables`, a repetition has less to do.
+    /// `result` is absent if the script has reached an inline limit. With `has_many_catalogs`, the
+    /// worker's heap is large. With `has_loaded_tables`, a repetition has less to do.
     /// With `has_next_script`, the worker keeps its turn, and runs the next of `later_scripts`.
     FinishedInline {
         result: Option<Result<ScriptResult>>,
         cpu_time: Duration,
-        is_full: bool,
+        has_many_catalogs: bool,
         has_loaded_tables: bool,
         has_next_script: bool,
     },
