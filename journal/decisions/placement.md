@@ -49,6 +49,8 @@ passed 3,000 random cases of the new assertions unchanged.
 A ring could keep the counts within 1, by spacing the r leaders with an extra shard evenly. That would reassign more than the fewest leaders.
 
 ## Leadership follows load
+[Balancing by CPU time](cpu-balancing.md) has since replaced the measure and the rules of this section.
+
 Machines differ in speed by a factor of two, and shards in rate. A transfer moves no data, so only leaders move for load. They are an override
 (`temporary_leader`) of the ring, which therefore never undoes them. A node reports the busy time of its processors, whoever uses them, and
 each shard's command rate. Their ratio predicts the effect of a move on that machine.

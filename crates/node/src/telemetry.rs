@@ -13,6 +13,9 @@ pub fn update_gauges(node: &Node) {
     gauge!("lazypage_worker_scripts_waiting").set(waiting_count as f64);
     // This exports the gauge before the first watcher.
     gauge!("lazypage_watchers").increment(0);
+    for cause in ["outdated_leader", "standby", "other"] {
+        counter!(format!("lazypage_{cause}_forwards_total")).increment(0);
+    }
     gauge!("lazypage_active_volumes").set(node.sequencers.count_sequencers() as f64);
 
     let storage = node.layer_store.get_statistics();
@@ -30,6 +33,7 @@ pub fn update_gauges(node: &Node) {
     for shard in node.topology.list_shards() {
         let labels = [("shard", shard.get_group().get_group_id().to_string())];
         gauge!("lazypage_shard_is_leader", &labels).set(u8::from(shard.get_status().is_serving));
+        gauge!("lazypage_shard_request_cpu_seconds", &labels).set(shard.get_cpu_time());
         let statistics = serde_json::json!(shard.get_recent_statistics());
         for (name, value) in statistics.as_object().into_iter().flatten() {
             gauge!(format!("lazypage_shard_{name}"), &labels).set(value.as_f64().unwrap_or(0.0));
