@@ -134,7 +134,7 @@ fn offloaded_prefetch_obeys_history_access_revocation_and_name_reuse() {
         fixture.get_fetch_error(&reader, Some(3)) == Some(ErrorKind::PermissionDenied)
     });
     cli.run_ok("volume delete v --purge");
-    cli.import_sql("v", &build_jobs_sql(100));
+    cli.run_ok("import v.db v");
     assert_eq!(fixture.get_fetch_error(&writer, Some(1)), Some(ErrorKind::PermissionDenied));
     fixture.increment_counter();
     assert_eq!(fixture.list_delta_bases(&fixture.create_token("next", "write"), 1), [1]);
