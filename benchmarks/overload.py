@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Measures goodput and latency under overload, by default on nodes that have one core each.
 
-Usage: overload.py [OPTION...] volume|neighbors|wakes|largest
+Usage: overload.py [OPTION...] volume|neighbors|recovery|wakes|largest
 
 volume     One volume's goodput at several multiples of its capacity, with --writers devices.
 neighbors  The p99 of 20 other volumes of that node: alone, and beside such a volume.
+recovery   One volume whose devices also read and wake, in a burst of further devices: its goodput,
+           its completed wakes, and the time after the burst until the p99 is normal again.
 wakes      The completed wakes per second in a burst, and the time until the p99 is normal again.
 largest    The groups of the largest database of workloads/national.toml, alone, on three nodes.
 
@@ -17,6 +19,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import statistics
@@ -27,6 +30,8 @@ import urllib.request
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
+
+from collapse import read_cpu_seconds
 
 Report = dict[str, Any]
 
@@ -46,6 +51,14 @@ RECOVERY_S = 25
 # A second is normal if its p99 is at most this multiple of the highest one before the burst.
 NORMAL_P99_FACTOR = 1.25
 WAKE_STEPS = '["list_jobs", "read_job", "job_update*4"]'
+# The steps of a wake in workloads/national.toml, its commits, and their share of all commits.
+NATIONAL_WAKE_STEPS = json.dumps(["list_jobs", "job_view", *["job_update", "read_last_change"] * 3])
+NATIONAL_WAKE_COMMIT_COUNT = 3
+NATIONAL_WAKE_SHARE = 0.125
+# The load of the scenario `recovery` outside its burst, as a share of the capacity.
+VOLUME_BASE_LOAD = 0.5
+# A device has priority for this long after it has connected.
+WAKE_DURATION_S = 10
 NODE_COUNTERS = {
     "commits": 'writes_total{result="committed"}',
     "refused writes": 'writes_total{result="refused"}',
@@ -55,19 +68,20 @@ NODE_COUNTERS = {
     "deferrals": "deferred_requests_total",
     "refused connections": "refused_connections_total",
 }
-HEADER = f"""format = 1
-include = ["{ROOT}/workloads/field_service.toml", "{ROOT}/benchmarks/workloads/links.toml"]
-seed = 1
-"""
+
+
+def format_header(schema: str) -> str:
+    paths = [ROOT / f"workloads/{schema}.toml", ROOT / "benchmarks/workloads/links.toml"]
+    return f"format = 1\ninclude = {json.dumps(list(map(str, paths)))}\nseed = 1\n"
 
 
 def format_table(kind: str, **fields: object) -> str:
     return f"[[{kind}]]\n" + "".join(f"{key} = {value}\n" for key, value in fields.items())
 
 
-def format_databases(name: str, count: int, row_count: int) -> str:
+def format_databases(name: str, count: int, row_count: int, schema: str = "field_service") -> str:
     fields = {"count": count, "row_count": row_count, "size_skew": 0, "backlog": '"job_update"'}
-    return format_table("databases", name=f'"{name}"', schema='"field_service"', **fields)
+    return format_table("databases", name=f'"{name}"', schema=f'"{schema}"', **fields)
 
 
 def format_devices(name: str, databases: str, link: str, **fields: object) -> str:
@@ -173,24 +187,33 @@ def run_simulator(
             set_affinity(process_id, {core})
         time.sleep(window.start)
         initial_values = read_counters(directory)
+        initial_cpu_s = sum(map(read_cpu_seconds, server_cores))
         time.sleep(len(window))
         values = zip(NODE_COUNTERS, initial_values, read_counters(directory), strict=True)
+        counts = {name: last - first for name, first, last in values}
+        cpu_s = sum(map(read_cpu_seconds, server_cores)) - initial_cpu_s
         time.sleep(duration_s - window.stop + START_DELAY_S)
         for process_id in server_cores:
             set_affinity(process_id, os.sched_getaffinity(0))
         log += simulator.stderr.read()
     if simulator.returncode:
         raise RuntimeError(f"lazypage-sim exited with {simulator.returncode}:\n{log[-2000:]}")
-    return ", ".join(f"{(last - first) / len(window):.0f} {name}" for name, first, last in values)
+    rates = ", ".join(f"{count / len(window):.0f} {name}" for name, count in counts.items())
+    return f"{rates}. Per CPU second: {counts['commits'] / cpu_s:.0f} commits"
 
 
 def run_workload(
-    options: argparse.Namespace, tables: str, window: range, duration_s: int
+    options: argparse.Namespace,
+    tables: str,
+    window: range,
+    duration_s: int,
+    schema: str = "field_service",
 ) -> Report:
     with tempfile.TemporaryDirectory(prefix="overload-") as directory_name:
         directory = Path(directory_name)
         workload_path, report_path = directory / "workload.toml", directory / "report.json"
-        workload_path.write_text(f"{HEADER}duration_s = {duration_s}\ndrain_s = 1\n{tables}")
+        header = format_header(schema)
+        workload_path.write_text(f"{header}duration_s = {duration_s}\ndrain_s = 1\n{tables}")
         device_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[options.nodes :]))
         with start_cluster(options, directory) as server_cores:
             command = ["taskset", "--cpu-list", device_cores, options.binaries / "lazypage-sim"]
@@ -237,6 +260,80 @@ def measure_volume(options: argparse.Namespace, rate: float, other_tables: str =
     return report
 
 
+def print_recovery(name: str, p99s_ms: Sequence[float | None], before: range, after: range) -> None:
+    """Compares the p99 of each second `after` a burst with those `before` it."""
+    p99s = [p99 or float("inf") for p99 in p99s_ms]
+    normal_p99s = [p99s[second] for second in before]
+    slow_seconds = [
+        second for second in after if p99s[second] > NORMAL_P99_FACTOR * max(normal_p99s)
+    ]
+    recovery_s = max(slow_seconds, default=after.start - 1) + 1 - after.start
+    print(f"  {name}: the median p99 before the burst is {statistics.median(normal_p99s):.0f} ms")
+    print("  p99 by second after it:", *(f"{p99s[second]:.0f}" for second in after))
+    print(f"  the p99 is normal again after {recovery_s} s")
+
+
+def measure_recovery(options: argparse.Namespace, rate: float, capacity: float) -> Report:
+    """Offers `rate` commits/s in the burst. The devices that cause it then go to sleep."""
+    connection_s = math.ceil(options.writers / CONNECTIONS_PER_S)
+    start_s = BURST_START_S + SETTLING_S + connection_s + WAKE_DURATION_S
+    burst = range(BURST_START_S + SETTLING_S, start_s + options.duration_s)
+    after = range(burst.stop + connection_s, burst.stop + connection_s + RECOVERY_S)
+    wake_rate = NATIONAL_WAKE_SHARE * capacity
+    base_rate = VOLUME_BASE_LOAD * capacity - wake_rate
+    base_count = round(options.writers * VOLUME_BASE_LOAD / OVERLOAD_FACTOR)
+    tables = format_databases("hot", 1, ROWS_PER_WRITER * options.writers, "enterprise")
+    for name, count, commit_rate, first_s, awake_s in [
+        ("base", base_count, base_rate, 0, 3600),
+        (
+            "burst",
+            options.writers - base_count,
+            rate - base_rate - wake_rate,
+            burst.start,
+            len(burst),
+        ),
+    ]:
+        fields = {
+            "count": count,
+            "first_wake_s": [first_s, first_s + connection_s],
+            "awake_s": awake_s,
+        }
+        # Half of the steps are reads.
+        fields |= {"rate_per_s": 2 * commit_rate / count, "while_awake": '"continuous_work"'}
+        tables += format_devices(name, "hot", "bad", on_wake='["list_jobs"]', **fields)
+    for name, first_s, last_s in [
+        ("early_wakes", 0, burst.start),
+        ("rising_wakes", burst.start, start_s),
+        ("burst_wakes", start_s, burst.stop),
+        ("late_wakes", burst.stop, after.stop),
+    ]:
+        count = round(wake_rate / NATIONAL_WAKE_COMMIT_COUNT * (last_s - first_s))
+        fields = {"count": count, "first_wake_s": [first_s, last_s], "commits_behind": 2000}
+        tables += format_devices(
+            name, "hot", "bad", awake_s=10, on_wake=NATIONAL_WAKE_STEPS, **fields
+        )
+    report = run_workload(options, tables, range(start_s, burst.stop), after.stop + 3, "enterprise")
+    report["goodput"] = compute_rate(report["commits_by_second"], start_s, burst.stop)
+    groups = report["groups"]
+    print(
+        f"{rate:.0f} commits/s offered: {report['goodput']:.0f} commits/s.",
+        "Completed wakes while the load rises, and afterwards:",
+        *(
+            f"{groups[name]['wake_completion_ratio']:.0%}"
+            for name in ["rising_wakes", "burst_wakes"]
+        ),
+        "A base device's longest wait for a commit (p50, max):",
+        *(f"{groups['base']['device_stall_ms'][name] / 1000:.1f} s" for name in ["p50", "max"]),
+    )
+    print_recovery(
+        "commits",
+        report["p99_commit_latency_ms_by_second"],
+        range(SETTLING_S, burst.start - 3),
+        after,
+    )
+    return report
+
+
 def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) -> Report:
     """Offers `rate` wakes/s for the duration of the burst, and `base_rate` before and after it."""
     burst_end_s = BURST_START_S + options.duration_s
@@ -247,15 +344,10 @@ def measure_wakes(options: argparse.Namespace, rate: float, base_rate: float) ->
     report = run_workload(options, tables, range(BURST_START_S + 3, burst_end_s), end_s + 10)
     counts = report["completed_wakes_by_second"]
     report["goodput"] = compute_rate(counts, BURST_START_S + 3, burst_end_s)
-    p99s = [p99 or float("inf") for p99 in report["p99_wake_to_first_ack_ms_by_second"][:end_s]]
-    normal_p99 = NORMAL_P99_FACTOR * max(p99s[:BURST_START_S])
-    slow_seconds = [second for second in range(burst_end_s, end_s) if p99s[second] > normal_p99]
     print(f"{rate:.0f} wakes/s offered: {report['goodput']:.0f} completed per second", flush=True)
     if end_s > burst_end_s:
-        recovery_s = max(slow_seconds, default=burst_end_s - 1) + 1 - burst_end_s
-        print(f"  median p99 before the burst: {statistics.median(p99s[:BURST_START_S]):.0f} ms")
-        print("  p99 by second after it:", *(f"{p99:.0f}" for p99 in p99s[burst_end_s:]))
-        print(f"  the p99 is normal again after {recovery_s} s")
+        p99s_ms = report["p99_wake_to_first_ack_ms_by_second"]
+        print_recovery("wakes", p99s_ms, range(BURST_START_S), range(burst_end_s, end_s))
     return report
 
 
@@ -298,7 +390,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("scenario", choices=["volume", "neighbors", "wakes", "largest"])
+    parser.add_argument("scenario", choices=["volume", "neighbors", "recovery", "wakes", "largest"])
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--capacity", type=float, default=500, help="an estimate, per second")
     parser.add_argument("--loads", type=float, nargs="*", default=[0.8, 1.0, 1.25])
@@ -324,6 +416,8 @@ def main() -> None:
     def measure_goodput(rate: float, capacity: float) -> float:
         if options.scenario == "wakes":
             return float(measure_wakes(options, rate, BASE_LOAD * capacity)["goodput"])
+        if options.scenario == "recovery":
+            return float(measure_recovery(options, rate, capacity)["goodput"])
         return float(measure_volume(options, rate)["goodput"])
 
     goodputs = [

@@ -1,6 +1,6 @@
 # K22: overload collapses
 
-Status: partly fixed. A volume with spare CPU recovers from a pause, but in overload it loses up to a quarter of its goodput: [volume-admission.md](../decisions/volume-admission.md)
+Status: partly fixed. A volume in overload finishes its wakes, but devices that stay awake wait long and recover slowly: [wake-admission.md](../decisions/wake-admission.md)
 
 Found by the developers' load runs ([overload.md](../decisions/overload.md)): at twice the morning's load there are fewer commits
 than at normal load.
@@ -43,3 +43,6 @@ complete ones between them can still exclude it. The tests are `rare_waste_of_a_
 The load tool's warm-up now repeats a sync that gets `Overloaded`.
 
 **Test of the rest.** `benchmarks/overload.py` shows it on real processes. `deferred_writes_commit_once_although_their_leader_is_killed` checks the history of deferred writes.
+
+**Wakes of a hot volume.** They waited behind fetches that were never deferred. The tests are `wakes_finish_up_to_their_share_and_starve_no_device_that_stays_awake`
+and `wakes_finish_although_the_machine_is_often_slower_than_their_load`, and `overload.py recovery` shows it on real processes.

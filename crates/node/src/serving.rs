@@ -42,12 +42,14 @@ pub async fn serve_request(
                 return run_shard_part(&context, &operation).boxed().await;
             }
         };
-        let backlog_guard = node.admission.admit_request(&volume, &operation, &claims.device)?;
+        let backlog_guard =
+            node.admission.admit_request(&volume, &operation, &claims.device, is_first_request)?;
         if let Some(turn) = node.admission.request_turn(&volume, &operation) {
             // A hedge would only be forwarded to this node, and add to its load.
             context.wait_with_progress(turn, || true).await?;
         }
-        let scheduled = node.admission.schedule_request(&volume, &operation);
+        let scheduled =
+            node.admission.schedule_request(&volume, &operation, backlog_guard.as_ref());
         let operation = run_operation(&context, &volume, operation, backlog_guard).boxed();
         match is_subscription {
             // The timer of the progress frames would wake each waiting request twice a second.

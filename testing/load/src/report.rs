@@ -171,6 +171,8 @@ pub struct Report {
     pub completed_wakes_by_second: Vec<u32>,
     /// Of the wakes that began in each second.
     pub p99_wake_to_first_ack_ms_by_second: Vec<f32>,
+    /// Of the writes that were issued in each second.
+    pub p99_commit_latency_ms_by_second: Vec<f32>,
     pub faults: Vec<FaultReport>,
     /// What the history checker verified, if the run recorded a history.
     pub history: Option<serde_json::Value>,
@@ -250,6 +252,8 @@ impl Report {
         }
         let p99_wake_to_first_ack_ms_by_second =
             compute_p99_by_second(&total.wake_start_times_s, &total.wake_to_first_ack_ms);
+        let p99_commit_latency_ms_by_second =
+            compute_p99_by_second(&total.write_issue_times_s, &total.commit_latency_ms);
         let total = GroupReport::new(&total, duration_s);
         let slowest_wakes = load.groups.iter().map(|(group_index, results)| {
             let name = plan.workload.devices[*group_index].name.clone();
@@ -298,6 +302,7 @@ impl Report {
                 load.wake_completion_times_s.iter().copied(),
             ),
             p99_wake_to_first_ack_ms_by_second,
+            p99_commit_latency_ms_by_second,
             faults,
             history: measurements.history.clone(),
             simulator: SimulatorReport::new(load, options.machines.machine_count),

@@ -148,6 +148,8 @@ pub struct GroupResults {
     /// `wake_to_first_ack_ms` of the wakes in which no write was refused.
     pub unrefused_wake_to_first_ack_ms: Vec<f32>,
     pub commit_latency_ms: Vec<f32>,
+    /// The issue time of the write of each value in `commit_latency_ms`.
+    pub write_issue_times_s: Vec<f32>,
     pub read_latency_ms: Vec<f32>,
     /// One per device that issued a write.
     pub device_completion_ratios: Vec<f32>,
@@ -208,6 +210,7 @@ impl GroupResults {
                 continue;
             }
             self.commit_latency_ms.push(latency_ms);
+            self.write_issue_times_s.push(step.issue_s as f32);
             counters.issued_write_count += 1;
             match finish_s {
                 Some(finish_s) if finish_s <= duration_s => counters.acknowledged_write_count += 1,
@@ -262,6 +265,7 @@ impl GroupResults {
         self.evaluated_wake_start_times_s.extend(other.evaluated_wake_start_times_s);
         self.unrefused_wake_to_first_ack_ms.extend(other.unrefused_wake_to_first_ack_ms);
         self.commit_latency_ms.extend(other.commit_latency_ms);
+        self.write_issue_times_s.extend(other.write_issue_times_s);
         self.read_latency_ms.extend(other.read_latency_ms);
         self.device_completion_ratios.extend(other.device_completion_ratios);
         self.device_stall_ms.extend(other.device_stall_ms);

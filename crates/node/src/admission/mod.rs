@@ -1,7 +1,8 @@
 //! Admission control: the one place where a node sheds load.
 //!
 //! A saturated node refuses new wakes before their handshakes, and so can finish those that it has
-//! admitted. A saturated volume defers exchanges when they arrive. Admitted requests wait in a queue
+//! admitted. A saturated volume does the same with its own wakes, and defers other requests when
+//! they arrive. Admitted requests wait in a queue
 //! that prefers writes and is fair between volumes. Once started, they run under their volume's
 //! permits. This file only drives the [`Controller`] and the [`Scheduler`].
 //!
@@ -28,7 +29,7 @@ use self::{
     controller::{Controller, PERIOD},
     queue::{Entry, RequestKind, VolumeKey},
     scheduler::{Priority, Scheduler},
-    volume_limiter::Arrival,
+    volume_limiter::{Arrival, ArrivalKind, Class, DeviceKey},
     wake_limiter::WakeSource,
 };
 
@@ -36,19 +37,13 @@ mod controller;
 mod queue;
 mod scheduler;
 mod volume_limiter;
+mod volume_wakes;
 mod wake_limiter;
 
 /// The range of `retry_after`, in milliseconds, which spreads the retries.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 300..1500;
 /// A socket drops datagrams before they have waited longer, however long it stays full.
 const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(600);
-
-/// On a saturated volume, later requests overtake a fetch for this long per write of its prelude.
-/// Writes are deferred, and fetches are not. So the fetches of devices with a backlog would otherwise
-/// take the time that their own writes need (journal/decisions/prelude-cache.md).
-const SLACK_PER_PRELUDE_WRITE: Duration = Duration::from_secs(1);
-/// Well below a client's default timeout.
-const MAX_FETCH_SLACK: Duration = Duration::from_secs(8);
 
 struct Shared {
     controller: Mutex<Controller<oneshot::Sender<()>>>,
@@ -67,12 +62,23 @@ pub struct Admission {
 pub struct BacklogGuard {
     shared: Arc<Shared>,
     volume: VolumeKey,
+    class: Class,
     cost: usize,
+    served_cost: usize,
+}
+
+impl BacklogGuard {
+    /// Ends the request, and counts it as served, except for `undecided_count` of its writes.
+    /// A request that is only dropped has failed or was cancelled, and does not raise its volume's rate.
+    pub fn finish_request(mut self, undecided_count: usize) {
+        self.served_cost = self.cost.saturating_sub(undecided_count);
+    }
 }
 
 impl Drop for BacklogGuard {
     fn drop(&mut self) {
-        self.shared.controller.lock().volumes.finish_request(self.volume, self.cost);
+        let volumes = &mut self.shared.controller.lock().volumes;
+        volumes.finish_request(self.volume, self.class, self.cost, self.served_cost);
     }
 }
 
@@ -128,16 +134,26 @@ impl Admission {
         volume: &VolumeRef,
         operation: &Operation,
         device: &str,
+        is_first_request: bool,
     ) -> Result<Option<BacklogGuard>> {
-        let Some(arrival) = describe_arrival(operation, device) else { return Ok(None) };
         let (key, now) = (compute_volume_key(volume), Instant::now());
-        let result = self.shared.controller.lock().volumes.admit_request(key, arrival, now);
-        if let Err(delay) = result {
+        let device = compute_checksum(device.as_bytes());
+        if choose_priority(operation) == Some(Priority::Urgent) {
+            self.shared.controller.lock().volumes.record_reservation(key, device, now);
+        }
+        let Some(arrival) = describe_arrival(operation, device, is_first_request) else {
+            return Ok(None);
+        };
+        let queued_count = self.scheduler.count_queued(key);
+        let result =
+            self.shared.controller.lock().volumes.admit_request(key, arrival, queued_count, now);
+        let class = result.map_err(|delay| {
             metrics::counter!("lazypage_deferred_requests_total").increment(1);
             let message = format!("volume {:?} has too many requests", volume.name);
-            return Err(Error::overloaded(message, delay));
-        }
-        Ok(Some(BacklogGuard { shared: self.shared.clone(), volume: key, cost: arrival.cost }))
+            Error::overloaded(message, delay)
+        })?;
+        let (shared, cost) = (self.shared.clone(), arrival.cost);
+        Ok(Some(BacklogGuard { shared, volume: key, class, cost, served_cost: 0 }))
     }
 
     /// Returns `None` if `operation` needs no permit, since it runs no SQL of a device.
@@ -145,11 +161,13 @@ impl Admission {
         &self,
         volume: &VolumeRef,
         operation: &Operation,
+        backlog_guard: Option<&BacklogGuard>,
     ) -> Option<ScheduledRequest<'_>> {
-        Some(
-            self.scheduler
-                .register_request(compute_volume_key(volume), choose_priority(operation)?),
-        )
+        let priority = match backlog_guard {
+            Some(BacklogGuard { class: Class::Wake, .. }) => Priority::Wake,
+            _ => choose_priority(operation)?,
+        };
+        Some(self.scheduler.register_request(compute_volume_key(volume), priority))
     }
 
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
@@ -184,43 +202,53 @@ fn compute_volume_key(volume: &VolumeRef) -> VolumeKey {
 
 /// Returns `None` if `operation` runs no SQL of a device.
 fn choose_priority(operation: &Operation) -> Option<Priority> {
-    let prelude_count = match operation {
+    match operation {
         // All other writers wait for the holder of a reservation.
-        Operation::Exchange(exchange) if exchange.ticket.is_some() => {
-            return Some(Priority::Urgent);
-        }
-        Operation::Exchange(_) | Operation::Query(_) | Operation::Execute(_) => 0,
-        Operation::Fetch { prefetch, .. } => {
-            u32::try_from(prefetch.prelude.len()).unwrap_or(u32::MAX)
-        }
-        _ => return None,
-    };
-    Some(Priority::Slack((SLACK_PER_PRELUDE_WRITE * prelude_count).min(MAX_FETCH_SLACK)))
+        Operation::Exchange(exchange) if exchange.ticket.is_some() => Some(Priority::Urgent),
+        Operation::Exchange(_)
+        | Operation::Query(_)
+        | Operation::Execute(_)
+        | Operation::Fetch { .. } => Some(Priority::Normal),
+        _ => None,
+    }
 }
 
-/// Returns `None` if `operation` is never deferred. A fetch continues admitted work, and the
-/// sequencer orders the requests of a reservation.
-fn describe_arrival(operation: &Operation, device: &str) -> Option<Arrival> {
-    let create_arrival = |key: &[u8]| {
-        let (kind, key) = (classify_operation(operation), compute_checksum(key));
-        Some(Arrival { kind, cost: 1, key, predecessor_key: None })
+/// Returns `None` if `operation` is never deferred. The sequencer orders the requests of a reservation.
+fn describe_arrival(
+    operation: &Operation,
+    device_key: DeviceKey,
+    is_first_request: bool,
+) -> Option<Arrival> {
+    let create_arrival = |kind, key, device| {
+        Some(Arrival { kind, cost: 1, key, predecessor_key: None, device, is_first_request })
     };
     let exchange = match operation {
-        Operation::Exchange(exchange) => exchange,
-        Operation::Query(_) => return create_arrival(device.as_bytes()),
-        Operation::Execute(write) => return create_arrival(&write.transaction_id.0),
+        Operation::Exchange(exchange) if exchange.ticket.is_none() => exchange,
+        Operation::Fetch { prefetch, .. } => {
+            let kind = match prefetch.scripts.is_empty() && prefetch.prelude.is_empty() {
+                true => ArrivalKind::PageFetch,
+                false => ArrivalKind::ScriptFetch,
+            };
+            return create_arrival(kind, !device_key, Some(device_key));
+        }
+        Operation::Query(script) => {
+            let key = device_key ^ compute_checksum(&script.compute_digest().0);
+            return create_arrival(ArrivalKind::Read, key, None);
+        }
+        Operation::Execute(write) => {
+            let key = compute_checksum(&write.transaction_id.0);
+            return create_arrival(ArrivalKind::Write, key, None);
+        }
         _ => return None,
     };
+    let Some(first_write) = exchange.writes.first() else {
+        return create_arrival(ArrivalKind::Read, device_key, Some(device_key));
+    };
     let compute_key = |reference: WriteRef| compute_checksum(&reference.id.0);
-    let first_write = exchange.writes.first();
-    exchange.ticket.is_none().then(|| Arrival {
-        kind: classify_operation(operation),
-        cost: exchange.writes.len().max(1),
-        key: first_write.map_or_else(
-            || compute_checksum(device.as_bytes()),
-            |write| compute_key(write.reference),
-        ),
-        predecessor_key: first_write.and_then(|write| write.after).map(compute_key),
+    Some(Arrival {
+        cost: exchange.writes.len(),
+        predecessor_key: first_write.after.map(compute_key),
+        ..create_arrival(ArrivalKind::Write, compute_key(first_write.reference), Some(device_key))?
     })
 }
 

@@ -20,6 +20,9 @@ const REFUSAL_COST: f64 = 0.005;
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 const AWAKE_SECONDS: f64 = 10.0;
 const BURST_SECONDS: std::ops::Range<f64> = 10.0..40.0;
+/// A hypervisor withholds three of eight cores.
+const SLOWDOWN_SPEED: f64 = 0.625;
+const SLOWDOWN_INTERVAL_SECONDS: f64 = 15.0;
 const END_SECONDS: f64 = 65.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +35,8 @@ struct Scenario {
     round_trip_seconds: f64,
     /// The machine stops for this long at the start of the burst.
     stall_seconds: f64,
+    /// The machine has [`SLOWDOWN_SPEED`] for this long in every [`SLOWDOWN_INTERVAL_SECONDS`].
+    slowdown_seconds: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +117,9 @@ fn run_model(scenario: Scenario) -> Vec<Wake> {
             seconds += std::mem::take(&mut stall_seconds);
         }
         for (wake_index, request_index) in started.drain(..) {
-            seconds += REQUESTS[request_index].1 / capacity;
+            let is_slow = seconds % SLOWDOWN_INTERVAL_SECONDS < scenario.slowdown_seconds;
+            let speed = if is_slow { SLOWDOWN_SPEED } else { 1.0 };
+            seconds += REQUESTS[request_index].1 / (speed * capacity);
             if request_index + 1 < REQUESTS.len() {
                 let event = Event::Request { wake_index, request_index: request_index + 1 };
                 events.push(Reverse((get_instant(seconds + round_trip_seconds), event)));
@@ -135,6 +142,7 @@ fn list_scenarios(base_load: f64, burst_load: f64) -> impl Iterator<Item = Scena
         burst_load,
         round_trip_seconds,
         stall_seconds: 0.0,
+        slowdown_seconds: 0.0,
     };
     [(100.0, 0.3), (400.0, 0.3), (400.0, 0.001), (400.0, 0.6)].into_iter().map(create_scenario)
 }
@@ -181,6 +189,18 @@ fn load_below_capacity_is_never_refused_even_after_a_stall() {
             let wakes = run_model(Scenario { stall_seconds, ..scenario });
             let is_served = |wake: &Wake| !wake.was_refused && wake.end_seconds.is_some();
             assert!(wakes.iter().all(is_served), "{scenario:?}, stall of {stall_seconds} s");
+        }
+    }
+}
+
+#[test]
+fn wakes_finish_although_the_machine_is_often_slower_than_their_load() {
+    for (load, slowdown_seconds) in [(0.8, 5.0), (0.9, 2.0), (0.9, 3.0)] {
+        for scenario in list_scenarios(load, load) {
+            let scenario = Scenario { slowdown_seconds, ..scenario };
+            let wakes = run_model(scenario);
+            let failed_count = wakes.iter().filter(|wake| wake.end_seconds.is_none()).count();
+            assert!(1000 * failed_count <= wakes.len(), "{scenario:?}: {failed_count} have failed");
         }
     }
 }

@@ -15,26 +15,28 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Wake, Waker, ready},
-    time::Duration,
 };
 
 use futures::task::AtomicWaker;
 use lazypage_transport::batch::{is_in_batch, leave_batch, run_time_slice};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::queue::VolumeKey;
 
-/// The order of the waiting requests: the deadline unless it is urgent, and its arrival number.
-type Rank = (Option<Instant>, u64);
+/// While both wait, wakes get this many permits for each one of the other requests.
+const WAKE_WEIGHT: usize = 3;
+
+/// The order in a queue: the priority, and the arrival number.
+type Rank = (Priority, u64);
 
 /// Decides which waiting request of a volume runs next. It delays no request while a permit is free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// It precedes all others.
     Urgent,
-    /// The earliest deadline is first. That of this request is its arrival time plus this slack.
-    Slack(Duration),
+    /// It belongs to an admitted wake. Those have a queue of their own, with [`WAKE_WEIGHT`].
+    Wake,
+    Normal,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,14 +55,28 @@ enum Status {
 
 struct VolumeState {
     free_permit_count: usize,
-    queue: BTreeMap<Rank, Arc<Request>>,
+    /// Those of the other priorities, and that of wakes.
+    queues: [BTreeMap<Rank, Arc<Request>>; 2],
+    /// The consecutive permits that wakes have got.
+    wake_grant_count: usize,
 }
 
 impl VolumeState {
+    fn count_queued(&self) -> usize {
+        self.queues.iter().map(BTreeMap::len).sum()
+    }
+
     /// Returns the next queued request with a permit, if one is free. The caller must wake its task.
     fn grant_permit(&mut self) -> Option<Arc<Request>> {
         let remaining_count = self.free_permit_count.checked_sub(1)?;
-        let (_, request) = self.queue.pop_first()?;
+        let [others, wakes] = &mut self.queues;
+        let is_wake_next = others.first_key_value().is_none_or(|((priority, _), _)| {
+            *priority != Priority::Urgent
+                && !wakes.is_empty()
+                && self.wake_grant_count < WAKE_WEIGHT
+        });
+        let (_, request) = if is_wake_next { wakes } else { others }.pop_first()?;
+        self.wake_grant_count = if is_wake_next { self.wake_grant_count + 1 } else { 0 };
         self.free_permit_count = remaining_count;
         *request.status.lock() = Status::Runnable;
         Some(request)
@@ -85,10 +101,11 @@ impl Request {
         let new_status = transition(old_status);
         *self.status.lock() = new_status;
         volume.free_permit_count += usize::from(has_permit(old_status) && !has_permit(new_status));
+        let queue = &mut volume.queues[usize::from(self.rank.0 == Priority::Wake)];
         if new_status == Status::Queued {
-            volume.queue.insert(self.rank, self.clone());
+            queue.insert(self.rank, self.clone());
         } else if old_status == Status::Queued {
-            volume.queue.remove(&self.rank);
+            queue.remove(&self.rank);
         }
         let granted = volume.grant_permit();
         drop(volume);
@@ -129,14 +146,18 @@ impl Scheduler {
         Self { permit_count, volumes: Mutex::default() }
     }
 
+    /// Returns the number of requests of `volume` that wait for a permit.
+    pub fn count_queued(&self, volume: VolumeKey) -> usize {
+        self.volumes.lock().states.get(&volume).map_or(0, |(state, _)| state.lock().count_queued())
+    }
+
     /// Registers a request of `volume`.
     pub fn register_request(&self, volume: VolumeKey, priority: Priority) -> ScheduledRequest<'_> {
-        let deadline = match priority {
-            Priority::Urgent => None,
-            Priority::Slack(slack) => Some(Instant::now() + slack),
+        let create_state = || VolumeState {
+            free_permit_count: self.permit_count,
+            queues: Default::default(),
+            wake_grant_count: 0,
         };
-        let create_state =
-            || VolumeState { free_permit_count: self.permit_count, queue: BTreeMap::new() };
         let volumes = &mut *self.volumes.lock();
         volumes.arrival_count += 1;
         let (state, request_count) =
@@ -144,7 +165,7 @@ impl Scheduler {
         *request_count += 1;
         let request = Arc::new(Request {
             volume: state.clone(),
-            rank: (deadline, volumes.arrival_count),
+            rank: (priority, volumes.arrival_count),
             status: Status::Idle.into(),
             task_waker: AtomicWaker::new(),
         });
@@ -168,7 +189,7 @@ impl ScheduledRequest<'_> {
     /// Polls `work` only with a permit. The caller must poll the result whenever its task is woken.
     pub fn run_work<F: Future + Unpin>(&self, mut work: F) -> impl Future<Output = F::Output> {
         let (request, mut waker, mut has_yielded) = (&self.request, None, false);
-        let has_queue = || !request.volume.lock().queue.is_empty();
+        let has_queue = || request.volume.lock().count_queued() > 0;
         std::future::poll_fn(move |context| {
             if is_in_batch() {
                 if !has_queue() {
@@ -226,7 +247,7 @@ mod tests {
 
     use super::*;
 
-    const NORMAL: Priority = Priority::Slack(Duration::ZERO);
+    const NORMAL: Priority = Priority::Normal;
 
     /// Receives the name of a request at each of its polls.
     type PollLog = Arc<Mutex<Vec<usize>>>;
@@ -284,26 +305,14 @@ mod tests {
         assert_eq!(polls[..6], [0, 0, 40, 40, 40, 0]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn request_with_slack_follows_only_those_that_arrive_before_its_deadline() {
-        let (scheduler, log) = (Scheduler::new(1), PollLog::default());
-        let mut requests = Vec::new();
-        // One request arrives in each second.
-        for slack_ms in [0, 2500, 0, 0, 0] {
-            let slack = Duration::from_millis(slack_ms);
-            requests.push(scheduler.register_request(1, Priority::Slack(slack)));
-            tokio::time::advance(Duration::from_secs(1)).await;
-        }
-        let runs = requests.iter().enumerate().map(|(index, request)| {
-            let log = &log;
-            let work = async move {
-                yield_once().await;
-                log.lock().push(index);
-            };
-            request.run_work(work.boxed())
-        });
-        futures::future::join_all(runs).await;
-        assert_eq!(*log.lock(), [0, 2, 3, 1, 4]);
+    #[tokio::test]
+    async fn wakes_get_their_weight_of_the_permits_and_follow_an_urgent_request() {
+        let priorities = [(NORMAL, 40), (Priority::Wake, 40), (Priority::Urgent, 1)];
+        let requests = priorities.into_iter().flat_map(|(it, count)| vec![(1, it); count]);
+        let polls = list_polls(requests.collect()).await;
+        assert_eq!(polls[..5], [0, 0, 80, 80, 80]);
+        let wake_poll_count = polls[5..105].iter().filter(|index| **index >= 40).count();
+        assert_eq!(wake_poll_count, 100 * WAKE_WEIGHT / (WAKE_WEIGHT + 1));
     }
 
     /// Each request waits for an event of the next one, which is younger. Some are cancelled.

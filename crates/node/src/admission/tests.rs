@@ -1,7 +1,11 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use lazypage_core::{ErrorKind, wire::Exchange};
+use lazypage_core::{
+    ErrorKind,
+    script::{Script, Statement},
+    wire::Exchange,
+};
 use tokio::time::Instant;
 
 use super::{
@@ -101,11 +105,19 @@ fn reported_delay_limits_wakes_only_if_it_lasts() {
     }
 }
 
+/// Returns a limiter that has admitted 400 wakes per second, and has just started to limit them.
+fn create_saturated_limiter() -> WakeLimiter {
+    let mut limiter = WakeLimiter::default();
+    for _ in 0..5 {
+        (0..400).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
+        limiter.finish_period(Duration::from_secs(1), 2 * TARGET_DELAY);
+    }
+    limiter
+}
+
 #[test]
 fn forwarded_wakes_come_before_handshakes_and_are_limited_too() {
-    let mut limiter = WakeLimiter::default();
-    (0..400).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
-    limiter.finish_period(Duration::from_secs(1), 2 * TARGET_DELAY);
+    let mut limiter = create_saturated_limiter();
     let mut count_admitted = |source| (0..1000).filter(|_| limiter.admit_wake(source)).count();
     for source in [WakeSource::Handshake, WakeSource::Forward] {
         let admitted_count = count_admitted(source);
@@ -119,9 +131,7 @@ fn forwarded_wakes_come_before_handshakes_and_are_limited_too() {
 #[test]
 fn retries_get_only_the_capacity_that_first_attempts_leave() {
     let count_retries = |first_count: usize| {
-        let mut limiter = WakeLimiter::default();
-        (0..400).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
-        limiter.finish_period(Duration::from_secs(1), 2 * TARGET_DELAY);
+        let mut limiter = create_saturated_limiter();
         let mut retry_count = 0;
         for _ in 0..20 {
             limiter.finish_period(PERIOD, TARGET_DELAY / 2);
@@ -152,13 +162,14 @@ async fn idle_runtime_starts_every_queued_request_and_refuses_the_excess_of_a_vo
 fn retry_delay_grows_with_the_number_of_refusals() {
     let compute_delay = |attempt_count: u32| {
         let mut limiter = WakeLimiter::default();
-        for period_index in 0..60 {
-            let is_limited = period_index >= 30;
-            for _ in 0..if period_index > 30 { attempt_count } else { 20 } {
+        let mut limited_count = 0;
+        while limited_count < 29 {
+            let is_limited = limiter.get_rate_limit().is_some();
+            limited_count += usize::from(is_limited);
+            for _ in 0..if is_limited { attempt_count } else { 20 } {
                 limiter.admit_wake(WakeSource::Handshake);
             }
-            let delay = if is_limited { TARGET_DELAY.mul_f64(1.01) } else { Duration::ZERO };
-            limiter.finish_period(PERIOD, delay);
+            limiter.finish_period(PERIOD, TARGET_DELAY.mul_f64(1.01));
         }
         limiter.get_retry_delay().as_millis()
     };
@@ -183,12 +194,33 @@ fn node_is_saturated_only_while_its_delay_lasts() {
 }
 
 #[test]
-fn slack_of_a_fetch_grows_with_its_prelude_up_to_a_limit() {
-    let priorities = [0, 1, 3, 64].map(|write_count| {
-        let prelude = vec![Default::default(); write_count];
-        let prefetch = lazypage_core::wire::Prefetch { prelude, ..Default::default() };
-        choose_priority(&Operation::Fetch { lsn: None, prefetch })
-    });
-    let expected = [0, 1, 3, 8].map(|seconds| Some(Priority::Slack(Duration::from_secs(seconds))));
-    assert_eq!(priorities, expected);
+fn query_has_the_same_key_only_as_its_retry() {
+    let compute_key = |device, sql: &str, seed| {
+        let script = Script { statements: vec![Statement::new(sql)], seed, ..Script::default() };
+        describe_arrival(&Operation::Query(Box::new(script)), device, false).unwrap().key
+    };
+    assert_eq!(compute_key(1, "SELECT 1", 1), compute_key(1, "SELECT 1", 2));
+    assert_ne!(compute_key(1, "SELECT 1", 1), compute_key(1, "SELECT 2", 1));
+    assert_ne!(compute_key(1, "SELECT 1", 1), compute_key(2, "SELECT 1", 1));
+}
+
+#[tokio::test]
+async fn cancelled_requests_do_not_raise_the_limit_of_their_volume() {
+    let count_admitted = |is_served: bool| {
+        let (admission, mut guards) = (Admission::start(), Vec::new());
+        let volume = VolumeRef { name: "jobs".into(), id: None };
+        let operation = Operation::Exchange(Exchange::default());
+        let admit = || admission.admit_request(&volume, &operation, "device", false).ok()?;
+        guards.extend((0..100).filter_map(|_| admit()));
+        for _ in 0..100 {
+            admit().unwrap().finish_request(0);
+            (0..100).for_each(|_| admit().unwrap().finish_request(usize::from(!is_served)));
+            (0..100).for_each(|_| drop(admit()));
+            admission.shared.controller.lock().volumes.finish_period(PERIOD, Instant::now());
+        }
+        guards.extend(std::iter::from_fn(admit));
+        guards.len()
+    };
+    // Twice the cost that is served in one second, or twice the minimum.
+    assert_eq!([false, true].map(|is_served| count_admitted(is_served) / 100), [5, 40]);
 }

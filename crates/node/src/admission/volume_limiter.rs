@@ -1,25 +1,54 @@
 //! Bounds the backlog of each volume, by deferring requests on their arrival. No I/O or clock.
 //!
 //! A request costs its number of writes, or 1 without any. A volume admits the cost that it serves in
-//! [`TARGET_WAIT_SECONDS`]. A further request gets a *due time*, after those of all earlier deferred
-//! requests. It then waits on its device, where it costs the node nothing.
+//! a short time. A further request gets a *due time*, after those of all earlier deferred requests.
+//! It then waits on its device, where it costs the node nothing. On a CPU-bound volume, a deferral
+//! also gives the device a [`Quantum`]. See `journal/decisions/wake-admission.md`.
 //!
 //! Invariant: a deferred request is admitted when it returns at or after its due time. So it is
 //! refused once, however long the backlog is, and no device starves.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use lazypage_core::limits::compute_retry_write_count;
 use tokio::time::Instant;
 
-use super::queue::{RequestKind, VolumeKey};
+use super::{
+    queue::VolumeKey,
+    volume_wakes::{VolumeWakes, WakeStatus},
+};
 
 /// A shorter wait in the node is cheaper for a device than the round trip of a refusal.
 const TARGET_WAIT_SECONDS: f64 = 1.0;
 /// A volume always admits this cost, since its requests may be waiting for storage or a reservation.
 const MIN_ADMITTED_COST: f64 = 256.0;
+/// The same two for the wakes of a CPU-bound volume. They also apply to its other requests once its
+/// due times are [`MIN_OVERLOAD_DELAY`] ahead, since each longer wait costs progress frames.
+const CPU_BOUND_WAIT_SECONDS: f64 = 0.25;
+const MIN_CPU_BOUND_COST: f64 = 32.0;
+/// A volume near its capacity has shorter delays, and early deferrals would overload it.
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_secs(2);
+/// A volume is CPU-bound for this long after this many of its requests have waited for a permit.
+const CPU_BOUND_DURATION: Duration = Duration::from_millis(500);
+pub const MIN_CPU_BOUND_QUEUE_LENGTH: usize = 16;
 /// Reads are deferred at this multiple of the limit, since devices must sync to resolve conflicts.
 const READ_LIMIT_FACTOR: f64 = 2.0;
+/// The reads of a [`Quantum`] are deferred at a multiple of the limit in this range, which doubles with
+/// each deferral since the device's last write. So the device that has waited longest commits next.
+const QUANTUM_READ_LIMIT_FACTORS: RangeInclusive<f64> = 2.0..=16.0;
+const QUANTUM_WRITE_LIMIT_FACTOR: f64 = 8.0;
+/// The cost of a [`Quantum`], and the last part of it, which only writes may use. So a device
+/// commits what it has read before it waits again.
+pub const QUANTUM_COST: usize = 12;
+pub const QUANTUM_WRITE_COST: usize = 4;
+const QUANTUM_LIFETIME: Duration = Duration::from_secs(30);
+/// Quanta and wakes lengthen the queue of due times only up to this delay, so that it ends soon
+/// after an overload.
+const MAX_EXTENDED_DELAY: Duration = Duration::from_secs(8);
 /// Deferred requests return at this share of the volume's rate. New ones fill the rest, which corrects
 /// the errors of that estimate.
 const DEFERRED_SHARE: f64 = 0.85;
@@ -37,81 +66,299 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
 const EARLY_TOLERANCE: Duration = Duration::from_millis(50);
 /// A device that returns at its next wake, this long after its due time, keeps its position.
 const DEFERRAL_LIFETIME: Duration = Duration::from_secs(120);
-/// A volume's further requests are refused without a due time.
+/// A volume's further requests are refused without a due time, and get no quantum.
 const MAX_DEFERRED_COUNT: usize = 1 << 14;
 
-/// Identifies a request across its retries.
+/// Identifies a write across its retries. Several reads can have the same key.
 pub type RequestKey = u64;
+/// The hash of a device's name.
+pub type DeviceKey = u64;
+
+/// Decides at which backlog a request is deferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArrivalKind {
+    Write,
+    /// A sync or a remote query.
+    Read,
+    /// A fetch that runs SQL. It is deferred only while its volume is CPU-bound.
+    ScriptFetch,
+    /// A fetch of listed pages. One query can need many in series, so it is deferred only with its wake.
+    PageFetch,
+}
 
 /// A request that a busy volume may defer.
 #[derive(Clone, Copy)]
 pub struct Arrival {
-    pub kind: RequestKind,
+    pub kind: ArrivalKind,
     pub cost: usize,
     pub key: RequestKey,
     /// The key of the request that must be decided before this one.
     pub predecessor_key: Option<RequestKey>,
+    /// `None` for remote SQL, whose requests do not depend on each other.
+    pub device: Option<DeviceKey>,
+    /// Whether no request of its connection has been served.
+    pub is_first_request: bool,
+}
+
+/// The part of a volume's backlog in which a request counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Wake,
+    /// It delays other requests only while the volume is CPU-bound.
+    Fetch,
+    Other,
+}
+
+/// The requests that a device may send after its due time, without waiting for another one.
+/// A commit needs several dependent requests, and each deferral costs a request's decoding.
+struct Quantum {
+    start_time: Instant,
+    remaining_cost: usize,
+    /// The deferrals since the device has last written, or has used the reads of a quantum.
+    deferral_count: u8,
+    /// Whether a second request waits for `start_time`. A device has a write and a read under way.
+    has_second_request: bool,
+    /// Whether the device has asked for a reservation, during which all writers wait for its requests.
+    is_urgent: bool,
+}
+
+impl Quantum {
+    fn new(start_time: Instant, deferral_count: u8) -> Self {
+        let (has_second_request, is_urgent) = (false, false);
+        Self {
+            start_time,
+            remaining_cost: QUANTUM_COST,
+            deferral_count,
+            has_second_request,
+            is_urgent,
+        }
+    }
+
+    /// Charges `arrival`, and returns the multiple of the limit at which it is deferred, if it fits.
+    fn charge_arrival(&mut self, arrival: Arrival) -> Option<f64> {
+        let (min_factor, max_factor) = QUANTUM_READ_LIMIT_FACTORS.into_inner();
+        let (reserved_cost, factor) = match arrival.kind {
+            _ if self.is_urgent => (0, f64::INFINITY),
+            ArrivalKind::Write => (0, QUANTUM_WRITE_LIMIT_FACTOR),
+            _ => (
+                QUANTUM_WRITE_COST,
+                f64::from(self.deferral_count).exp2().clamp(min_factor, max_factor),
+            ),
+        };
+        if self.remaining_cost < arrival.cost + reserved_cost {
+            self.deferral_count = 0;
+            return None;
+        }
+        self.remaining_cost -= arrival.cost;
+        Some(factor)
+    }
+}
+
+fn is_pending(due_time: Instant, now: Instant) -> bool {
+    due_time > now + EARLY_TOLERANCE
 }
 
 struct VolumeLoad {
     /// The requests that are admitted and have not finished.
     admitted_count: usize,
-    admitted_cost: usize,
-    /// The cost of the requests that have finished in this period.
-    finished_cost: usize,
+    /// Their cost, by [`Class`].
+    admitted_costs: [usize; 3],
+    /// The cost that has been served in this period.
+    served_cost: usize,
     /// Whether `admitted_count` has been below [`MIN_BUSY_COUNT`] in this period.
     was_idle: bool,
-    /// The mean of the finished cost per second, over the periods in which the volume was busy.
+    /// The mean of the served cost per second, over the periods in which the volume was busy.
     rate: f64,
-    due_times: HashMap<RequestKey, Instant>,
+    /// The length of those periods, up to [`MEAN_SECONDS`]. The first ones replace [`INITIAL_RATE`].
+    measured_seconds: f64,
+    cpu_bound_end_time: Instant,
+    /// One for each deferred request of a key, in the order of the deferrals.
+    due_times: HashMap<RequestKey, VecDeque<Instant>>,
+    deferred_count: usize,
     latest_due_time: Instant,
+    quanta: HashMap<DeviceKey, Quantum>,
+    wakes: VolumeWakes,
 }
 
 impl VolumeLoad {
     fn new(now: Instant) -> Self {
         Self {
             admitted_count: 0,
-            admitted_cost: 0,
-            finished_cost: 0,
+            admitted_costs: [0; 3],
+            served_cost: 0,
             was_idle: true,
             rate: INITIAL_RATE,
+            measured_seconds: 0.0,
+            cpu_bound_end_time: now,
             due_times: HashMap::new(),
+            deferred_count: 0,
             latest_due_time: now,
+            quanta: HashMap::new(),
+            wakes: VolumeWakes::default(),
         }
     }
 
+    fn is_busy(&self) -> bool {
+        self.admitted_count >= MIN_BUSY_COUNT
+    }
+
+    /// Returns the backlog that the volume admits in `class`.
+    fn compute_limit(&self, class: Class, now: Instant) -> f64 {
+        let is_overloaded = self.latest_due_time > now + MIN_OVERLOAD_DELAY;
+        match now < self.cpu_bound_end_time && (class == Class::Wake || is_overloaded) {
+            true => (self.rate * CPU_BOUND_WAIT_SECONDS).max(MIN_CPU_BOUND_COST),
+            false => (self.rate * TARGET_WAIT_SECONDS).max(MIN_ADMITTED_COST),
+        }
+    }
+
+    /// Returns the admitted cost to which the limit applies.
+    fn compute_backlog(&self, now: Instant) -> f64 {
+        let [_, fetch_cost, other_cost] = self.admitted_costs;
+        (other_cost + if now < self.cpu_bound_end_time { fetch_cost } else { 0 }) as f64
+    }
+
+    /// Returns the class in which `arrival` is admitted, or the time at which it is to return.
+    fn decide_arrival(&mut self, arrival: Arrival, now: Instant) -> Result<Class, Instant> {
+        // A write can only wait for its predecessor. An early read may be another one with that key.
+        let own_key = (arrival.kind == ArrivalKind::Write).then_some(arrival.key);
+        let keys = arrival.predecessor_key.into_iter().chain(own_key);
+        let mut due_times = keys.filter_map(|key| self.due_times.get(&key)?.front().copied());
+        if let Some(time) = due_times.find(|time| is_pending(*time, now)) {
+            return Err(time);
+        }
+        let is_due = arrival.kind != ArrivalKind::PageFetch && self.take_due_time(arrival.key, now);
+        match self.decide_wake(arrival, now) {
+            WakeStatus::Admitted => {
+                self.extend_queue(arrival.cost, now);
+                return Ok(Class::Wake);
+            }
+            WakeStatus::Refused(time) if arrival.is_first_request && !is_due => return Err(time),
+            _ => {}
+        }
+        let (class, is_deferrable) = match arrival.kind {
+            ArrivalKind::Write | ArrivalKind::Read => (Class::Other, true),
+            ArrivalKind::ScriptFetch => (Class::Fetch, now < self.cpu_bound_end_time),
+            ArrivalKind::PageFetch => (Class::Fetch, false),
+        };
+        if is_deferrable
+            && !is_due
+            && let Some(time) = self.assign_due_time(arrival, now)
+        {
+            if self.deferred_count < MAX_DEFERRED_COUNT {
+                self.due_times.entry(arrival.key).or_default().push_back(time);
+                self.deferred_count += 1;
+            }
+            return Err(time);
+        }
+        let writer = arrival.device.filter(|_| arrival.kind == ArrivalKind::Write);
+        if let Some(quantum) = writer.and_then(|device| self.quanta.get_mut(&device)) {
+            quantum.deferral_count = 0;
+        }
+        Ok(class)
+    }
+
+    /// Removes a due time of `key` that has passed. Returns whether there was one.
+    fn take_due_time(&mut self, key: RequestKey, now: Instant) -> bool {
+        let Some(times) = self.due_times.get_mut(&key) else { return false };
+        let is_due = times.pop_front_if(|time| !is_pending(*time, now)).is_some();
+        self.deferred_count -= usize::from(is_due);
+        is_due
+    }
+
+    fn decide_wake(&mut self, arrival: Arrival, now: Instant) -> WakeStatus {
+        let Some(device) = arrival.device else { return WakeStatus::Absent };
+        if arrival.is_first_request && (self.is_busy() || now < self.latest_due_time) {
+            self.wakes.start_wake(device, now);
+        }
+        let load =
+            self.admitted_costs[Class::Wake as usize] as f64 / self.compute_limit(Class::Wake, now);
+        self.wakes.admit_request(device, arrival.cost, load, now)
+    }
+
     /// Returns the time at which `arrival` is to return, unless it is admitted.
-    fn find_due_time(&mut self, arrival: Arrival, now: Instant) -> Option<Instant> {
-        let is_pending = |time: &Instant| *time > now + EARLY_TOLERANCE;
-        let get_due_time = |key| self.due_times.get(&key).copied();
-        // It could only wait for its predecessor.
-        if let Some(time) = arrival.predecessor_key.and_then(get_due_time).filter(is_pending) {
-            return Some(time);
+    fn assign_due_time(&mut self, arrival: Arrival, now: Instant) -> Option<Instant> {
+        let (limit, is_cpu_bound) =
+            (self.compute_limit(Class::Other, now), now < self.cpu_bound_end_time);
+        let backlog = self.compute_backlog(now);
+        let device = arrival.device.filter(|_| is_cpu_bound);
+        if let Some(quantum) = device.and_then(|device| self.quanta.get_mut(&device)) {
+            let start_time = quantum.start_time;
+            if !is_pending(start_time, now) {
+                if quantum.charge_arrival(arrival).is_some_and(|factor| backlog < factor * limit) {
+                    self.extend_queue(arrival.cost, now);
+                    return None;
+                }
+            } else if backlog >= limit / 2.0
+                && !std::mem::replace(&mut quantum.has_second_request, true)
+            {
+                self.extend_queue(arrival.cost, now);
+                return Some(start_time);
+            }
         }
-        if let Some(time) = get_due_time(arrival.key) {
-            return Some(time).filter(is_pending);
-        }
-        let limit = (self.rate * TARGET_WAIT_SECONDS).max(MIN_ADMITTED_COST);
-        let factor = if arrival.kind == RequestKind::Read { READ_LIMIT_FACTOR } else { 1.0 };
-        let admitted_cost = self.admitted_cost as f64;
-        if admitted_cost < factor * limit || self.admitted_count < MIN_BUSY_COUNT {
+        let factor = if arrival.kind == ArrivalKind::Read { READ_LIMIT_FACTOR } else { 1.0 };
+        if backlog < factor * limit || !self.is_busy() {
             return None;
         }
         // The volume must still have work when the first deferred request returns.
-        let drain_time = now + Duration::from_secs_f64((admitted_cost - limit / 2.0) / self.rate);
+        let drain_time = now + Duration::from_secs_f64((backlog - limit / 2.0) / self.rate);
         let delay = self.latest_due_time.max(drain_time) - now;
-        let retry_cost = compute_retry_write_count(arrival.cost, delay) as f64;
-        let next_time = self.latest_due_time
-            + Duration::from_secs_f64(retry_cost / (DEFERRED_SHARE * self.rate));
+        let retry_cost = compute_retry_write_count(arrival.cost, delay);
+        let next_time = self.latest_due_time + self.compute_spacing(retry_cost);
         self.latest_due_time = next_time.max(drain_time).min(now + MAX_RETRY_DELAY);
-        if self.due_times.len() < MAX_DEFERRED_COUNT {
-            self.due_times.insert(arrival.key, self.latest_due_time);
+        if let Some(device) = device {
+            let previous = self.quanta.get(&device);
+            if previous.is_none_or(|quantum| !is_pending(quantum.start_time, now)) {
+                let count = previous.map_or(0, |quantum| quantum.deferral_count).saturating_add(1);
+                self.insert_quantum(device, Quantum::new(self.latest_due_time, count));
+            }
         }
         Some(self.latest_due_time)
     }
 
+    fn insert_quantum(&mut self, device: DeviceKey, quantum: Quantum) {
+        if self.quanta.len() < MAX_DEFERRED_COUNT || self.quanta.contains_key(&device) {
+            self.quanta.insert(device, quantum);
+        }
+    }
+
+    /// Returns the interval of due times that `cost` occupies.
+    fn compute_spacing(&self, cost: usize) -> Duration {
+        Duration::from_secs_f64(cost as f64 / (DEFERRED_SHARE * self.rate))
+    }
+
+    /// Delays later due times by `cost`, which is admitted without a due time of its own.
+    /// Below the limit it displaces no deferred request.
+    fn extend_queue(&mut self, cost: usize, now: Instant) {
+        if now < self.latest_due_time
+            && self.compute_backlog(now) >= self.compute_limit(Class::Other, now)
+        {
+            let time = self.latest_due_time + self.compute_spacing(cost);
+            self.latest_due_time = time.min(now + MAX_EXTENDED_DELAY).max(self.latest_due_time);
+        }
+    }
+
+    fn finish_period(&mut self, elapsed: Duration, now: Instant) {
+        let seconds = elapsed.as_secs_f64().max(f64::EPSILON);
+        let (served_cost, is_idle) = (std::mem::take(&mut self.served_cost), !self.is_busy());
+        let was_idle = std::mem::replace(&mut self.was_idle, is_idle);
+        // During an election or a reservation nothing finishes, and the rate is the same afterwards.
+        if !was_idle && served_cost > 0 && elapsed <= MAX_PERIOD {
+            self.measured_seconds = (self.measured_seconds + seconds).min(MEAN_SECONDS);
+            let weight = 1.0 - (-seconds / self.measured_seconds).exp();
+            self.rate += (served_cost as f64 / seconds - self.rate) * weight;
+        }
+        self.deferred_count = 0;
+        self.due_times.retain(|_, times| {
+            times.retain(|time| now < *time + DEFERRAL_LIFETIME);
+            self.deferred_count += times.len();
+            !times.is_empty()
+        });
+        self.quanta.retain(|_, quantum| now < quantum.start_time + QUANTUM_LIFETIME);
+        self.wakes.remove_expired_wakes(now);
+    }
+
     fn is_unused(&self) -> bool {
-        self.admitted_count == 0 && self.due_times.is_empty()
+        self.admitted_count == 0 && self.deferred_count == 0 && self.wakes.is_empty()
     }
 }
 
@@ -123,29 +370,44 @@ pub struct VolumeLimiter {
 
 impl VolumeLimiter {
     /// Admits `arrival` until [`Self::finish_request`], or returns the delay before its retry.
+    /// `queued_count` requests of `volume` wait for a permit of the scheduler.
     pub fn admit_request(
         &mut self,
         volume: VolumeKey,
         arrival: Arrival,
+        queued_count: usize,
         now: Instant,
-    ) -> Result<(), Duration> {
+    ) -> Result<Class, Duration> {
         let load = self.volumes.entry(volume).or_insert_with(|| VolumeLoad::new(now));
-        if let Some(due_time) = load.find_due_time(arrival, now) {
-            return Err(due_time - now);
+        if queued_count >= MIN_CPU_BOUND_QUEUE_LENGTH {
+            load.cpu_bound_end_time = now + CPU_BOUND_DURATION;
         }
-        load.due_times.remove(&arrival.key);
+        let class = load.decide_arrival(arrival, now).map_err(|time| time - now)?;
         load.admitted_count += 1;
-        load.admitted_cost += arrival.cost;
-        Ok(())
+        load.admitted_costs[class as usize] += arrival.cost;
+        Ok(class)
     }
 
-    /// Ends one admitted request of `volume`, which has `cost`.
-    pub fn finish_request(&mut self, volume: VolumeKey, cost: usize) {
+    /// Admits the next requests of `device`, which has asked for a reservation of `volume`.
+    pub fn record_reservation(&mut self, volume: VolumeKey, device: DeviceKey, now: Instant) {
+        if let Some(load) = self.volumes.get_mut(&volume) {
+            load.insert_quantum(device, Quantum { is_urgent: true, ..Quantum::new(now, 0) });
+        }
+    }
+
+    /// Ends one admitted request of `volume`. Only `served_cost` of its `cost` counts for the rate.
+    pub fn finish_request(
+        &mut self,
+        volume: VolumeKey,
+        class: Class,
+        cost: usize,
+        served_cost: usize,
+    ) {
         let load = self.volumes.get_mut(&volume).expect("the request was admitted");
         load.admitted_count -= 1;
-        load.admitted_cost -= cost;
-        load.finished_cost += cost;
-        load.was_idle |= load.admitted_count < MIN_BUSY_COUNT;
+        load.admitted_costs[class as usize] -= cost;
+        load.served_cost += served_cost;
+        load.was_idle |= !load.is_busy();
         if load.is_unused() {
             self.volumes.remove(&volume);
         }
@@ -153,128 +415,12 @@ impl VolumeLimiter {
 
     /// Ends a period of length `elapsed`, and updates the rates.
     pub fn finish_period(&mut self, elapsed: Duration, now: Instant) {
-        let seconds = elapsed.as_secs_f64().max(f64::EPSILON);
         self.volumes.retain(|_, load| {
-            let finished_cost = std::mem::take(&mut load.finished_cost);
-            let was_idle =
-                std::mem::replace(&mut load.was_idle, load.admitted_count < MIN_BUSY_COUNT);
-            // During an election or a reservation nothing finishes, and the rate is the same afterwards.
-            if !was_idle && finished_cost > 0 && elapsed <= MAX_PERIOD {
-                let weight = 1.0 - (-seconds / MEAN_SECONDS).exp();
-                load.rate += (finished_cost as f64 / seconds - load.rate) * weight;
-            }
-            load.due_times.retain(|_, due_time| now < *due_time + DEFERRAL_LIFETIME);
+            load.finish_period(elapsed, now);
             !load.is_unused()
         });
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::{BTreeSet, VecDeque};
-
-    use super::*;
-    use crate::admission::controller::PERIOD;
-
-    const RUN_MS: u64 = 120_000;
-
-    fn create_write(key: RequestKey, predecessor_key: Option<RequestKey>) -> Arrival {
-        Arrival { kind: RequestKind::Write, cost: 1, key, predecessor_key }
-    }
-
-    /// Each of `device_count` devices always has another write. The volume serves one per `service_ms`.
-    fn check_closed_loop(device_count: u64, service_ms: u64, round_trip_ms: u64) {
-        let (mut limiter, origin) = (VolumeLimiter::default(), Instant::now());
-        let mut arrivals = BTreeSet::from_iter((0..device_count).map(|device| (device, device)));
-        let (mut queue, mut max_queue_length) = (VecDeque::new(), 0);
-        let mut commit_counts = vec![0_u64; device_count as usize];
-        let mut refused_keys = BTreeSet::new();
-        for time_ms in 0..RUN_MS {
-            let now = origin + Duration::from_millis(time_ms);
-            while let Some(&(arrival_ms, device)) = arrivals.first()
-                && arrival_ms <= time_ms
-            {
-                arrivals.pop_first();
-                let key = commit_counts[device as usize] * device_count + device;
-                match limiter.admit_request(0, create_write(key, None), now) {
-                    Ok(()) => queue.push_back(device),
-                    Err(delay) => {
-                        assert!(refused_keys.insert(key), "write {key} was refused twice");
-                        let delay_ms = delay.as_millis() as u64 * (100 + key % 11) / 100;
-                        arrivals.insert((time_ms + round_trip_ms + delay_ms, device));
-                    }
-                }
-            }
-            if time_ms % service_ms == 0
-                && let Some(device) = queue.pop_front()
-            {
-                limiter.finish_request(0, 1);
-                commit_counts[device as usize] += 1;
-                arrivals.insert((time_ms + round_trip_ms, device));
-            }
-            if time_ms % PERIOD.as_millis() as u64 == 0 {
-                limiter.finish_period(PERIOD, now);
-            }
-            if time_ms > RUN_MS / 2 {
-                max_queue_length = max_queue_length.max(queue.len() as u64);
-            }
-        }
-        let scenario = format!("{device_count} devices, {service_ms} ms, {round_trip_ms} ms");
-        let commit_count: u64 = commit_counts.iter().sum();
-        assert!(
-            100 * commit_count >= 99 * RUN_MS / service_ms,
-            "{scenario}: {commit_count} commits"
-        );
-        let min_count = commit_counts.into_iter().min().unwrap();
-        assert!(
-            2 * min_count * device_count >= commit_count,
-            "{scenario}: a device has {min_count}"
-        );
-        assert!(max_queue_length * service_ms <= 2000, "{scenario}: {max_queue_length} wait");
-    }
-
-    #[test]
-    fn busy_volume_stays_busy_serves_all_devices_and_refuses_a_write_at_most_once() {
-        for (device_count, service_ms) in [(900, 1), (900, 3), (3000, 1), (3000, 3), (9000, 1)] {
-            for round_trip_ms in [1, 300, 600] {
-                check_closed_loop(device_count, service_ms, round_trip_ms);
-            }
-        }
-    }
-
-    #[test]
-    fn deferral_applies_to_early_retries_and_successors_but_not_to_reads_or_other_volumes() {
-        let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
-        let mut admit = |volume, arrival, time| limiter.admit_request(volume, arrival, time);
-        let (key, delay) = (0..)
-            .find_map(|key| Some((key, admit(0, create_write(key, None), now).err()?)))
-            .unwrap();
-        assert_eq!(admit(0, create_write(key, None), now + delay / 2), Err(delay / 2));
-        assert_eq!(admit(0, create_write(key + 1, Some(key)), now), Err(delay));
-        assert_eq!(admit(1, create_write(key + 2, None), now), Ok(()));
-        let read = Arrival { kind: RequestKind::Read, ..create_write(key + 3, None) };
-        assert_eq!(admit(0, read, now), Ok(()));
-        assert_eq!(admit(0, create_write(key, None), now + delay), Ok(()));
-        assert!(admit(0, create_write(key, None), now + delay).is_err());
-    }
-
-    #[test]
-    fn request_counts_with_its_number_of_writes() {
-        let count_admitted = |cost| {
-            let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
-            let arrivals = (0..2000).map(|key| Arrival { cost, ..create_write(key, None) });
-            arrivals.flat_map(|arrival| limiter.admit_request(0, arrival, now)).count()
-        };
-        assert_eq!([1, 10, 200].map(count_admitted), [1000, 100, MIN_BUSY_COUNT]);
-    }
-
-    #[test]
-    fn volume_is_forgotten_when_its_requests_have_finished_or_expired() {
-        let (mut limiter, now) = (VolumeLimiter::default(), Instant::now());
-        let results = (0..2000).map(|key| limiter.admit_request(0, create_write(key, None), now));
-        (0..results.flatten().count()).for_each(|_| limiter.finish_request(0, 1));
-        assert_eq!(limiter.volumes.len(), 1);
-        limiter.finish_period(PERIOD, now + MAX_RETRY_DELAY + DEFERRAL_LIFETIME);
-        assert!(limiter.volumes.is_empty());
-    }
-}
+mod tests;

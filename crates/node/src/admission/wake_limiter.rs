@@ -5,12 +5,16 @@
 //! the admitted rate, scaled by how far the delay is from its target. While the node is saturated,
 //! that mean is its capacity. `journal/decisions/overload.md` explains the constants.
 //!
-//! Invariant: no wake is refused unless the delay has exceeded [`TARGET_DELAY`].
+//! Invariant: no wake is refused unless the delay has exceeded [`MAX_BURST_DELAY`], or
+//! [`TARGET_DELAY`] for [`MAX_BURST_SECONDS`].
 
 use std::time::Duration;
 
 /// The queueing delay of a saturated node. A shorter queue would run empty between bursts.
 pub const TARGET_DELAY: Duration = Duration::from_millis(150);
+/// A shorter and smaller excess only queues. That delays its wakes less than a refusal would.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(800);
+const MAX_BURST_SECONDS: f64 = 4.0;
 /// A delay above the target is removed within about this time. It is longer than the time from a
 /// wake's admission to most of its load, or the rate would oscillate.
 const DRAIN_SECONDS: f64 = 1.0;
@@ -32,6 +36,9 @@ const BURST_SECONDS: f64 = 0.25;
 const RETRY_TARGET_DELAY: Duration = Duration::from_millis(20);
 const RETRY_DOUBLING_SECONDS: f64 = 4.0;
 const RETRY_BURST_SECONDS: f64 = 0.1;
+/// While the refusals are below this share of the capacity, retries have [`TARGET_DELAY`] too.
+/// A node that is nearly full never reaches [`RETRY_TARGET_DELAY`], although it can serve those few.
+const MAX_SMALL_REFUSAL_SHARE: f64 = 0.25;
 /// The wakes per second that are always admitted.
 const MIN_RATE: f64 = 10.0;
 /// The delay of a retry when the node refuses as many wakes as it can serve.
@@ -58,6 +65,8 @@ pub struct WakeLimiter {
     refused_count: u32,
     recent_rate: f64,
     recent_refusal_rate: f64,
+    /// For how long the delay has been above [`TARGET_DELAY`].
+    burst_seconds: f64,
     limit: Option<Limit>,
 }
 
@@ -122,7 +131,10 @@ impl WakeLimiter {
         update_mean(&mut self.recent_rate, admitted_rate, seconds, RECENT_MEAN_SECONDS);
         let refusal_rate = f64::from(std::mem::take(&mut self.refused_count)) / seconds;
         update_mean(&mut self.recent_refusal_rate, refusal_rate, seconds, RECENT_MEAN_SECONDS);
-        if self.limit.is_none() && delay > TARGET_DELAY {
+        self.burst_seconds = if delay > TARGET_DELAY { self.burst_seconds + seconds } else { 0.0 };
+        if self.limit.is_none()
+            && (delay > MAX_BURST_DELAY || self.burst_seconds > MAX_BURST_SECONDS)
+        {
             self.limit = Some(Limit {
                 capacity: self.recent_rate,
                 mean_seconds: MIN_MEAN_SECONDS,
@@ -151,7 +163,9 @@ impl WakeLimiter {
             let growth = (limit.idle_seconds / doubling_seconds).exp2();
             (limit.capacity * (1.0 + correction)).max(MIN_RATE) * growth
         };
-        let retry_rate = compute_rate(RETRY_TARGET_DELAY, RETRY_DOUBLING_SECONDS);
+        let has_few_refusals = self.recent_refusal_rate < MAX_SMALL_REFUSAL_SHARE * limit.capacity;
+        let retry_target_delay = if has_few_refusals { TARGET_DELAY } else { RETRY_TARGET_DELAY };
+        let retry_rate = compute_rate(retry_target_delay, RETRY_DOUBLING_SECONDS);
         limit.rate = compute_rate(TARGET_DELAY, DOUBLING_SECONDS);
         limit.credit = (limit.credit + limit.rate * seconds).min(limit.rate * BURST_SECONDS);
         let max_credit = (retry_rate * RETRY_BURST_SECONDS).max(2.0);

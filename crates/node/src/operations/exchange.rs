@@ -78,7 +78,7 @@ pub(super) fn date_retry(
     Ok(bound_retry_creation(reference, age, context.node.clock.read_time_ms(), retention))
 }
 
-/// Serves `exchange`. It drops `backlog_guard` once the writes are decided, since the rest can wait
+/// Serves `exchange`. It finishes `backlog_guard` once the writes are decided, since the rest can wait
 /// for a slow link.
 pub async fn run_exchange(
     context: &Context<'_>,
@@ -202,7 +202,9 @@ pub async fn run_exchange(
             }
         }
     }
-    drop(backlog_guard);
+    if let Some(guard) = backlog_guard.filter(|_| !context.sink.is_cancelled()) {
+        guard.finish_request(decisions.iter().filter(|(_, decision)| decision.is_err()).count());
+    }
 
     let sync = sync.filter(|sync| !sync.only_if_refused || !refused_writes.is_empty());
     // The rebuild follows the device's writes, so that it makes none of them stale.

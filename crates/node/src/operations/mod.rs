@@ -89,6 +89,7 @@ pub async fn run_operation(
     backlog_guard: Option<BacklogGuard>,
 ) -> Result<()> {
     let Context { shard, sink, .. } = *context;
+    let finish_read = |guard: Option<BacklogGuard>| guard.map_or((), |it| it.finish_request(0));
     match operation {
         Operation::Exchange(exchange) => {
             let volume_id = context.resolve_volume(volume).await?;
@@ -97,7 +98,7 @@ pub async fn run_operation(
         Operation::Fetch { lsn, prefetch } => {
             let view = context.open_readable_snapshot(volume, lsn).await?;
             sink.send_frame(&Frame::Snapshot(view.get_info())).await?;
-            send_prefetch(context, &view, prefetch, None).await
+            send_prefetch(context, &view, prefetch, None).await.map(|()| finish_read(backlog_guard))
         }
         Operation::Changes { since, until } => {
             let view = match until {
@@ -162,7 +163,9 @@ pub async fn run_operation(
         Operation::WaitForChange(filter) => {
             subscriptions::wait_for_change(context, volume, filter).await
         }
-        Operation::Query(script) => Box::pin(remote::run_query(context, volume, &script)).await,
+        Operation::Query(script) => Box::pin(remote::run_query(context, volume, &script))
+            .await
+            .map(|()| finish_read(backlog_guard)),
         Operation::Execute(write) => {
             Box::pin(remote::run_write(context, volume, write, backlog_guard)).await
         }

@@ -65,7 +65,7 @@ async fn create_reply(node: &Node, shard_id: u32, message: &[u8]) -> Result<Offl
 
     let volume = VolumeRef { name, id: Some(snapshot.volume_id) };
     let operation = Operation::Fetch { lsn: None, prefetch: Default::default() };
-    let scheduled = node.admission.schedule_request(&volume, &operation);
+    let scheduled = node.admission.schedule_request(&volume, &operation, None);
     let (sink, mut receiver) = FrameSink::create_channel();
     let (shard, claims, memory) = (&shard, &claims, &memory);
     let answer = async move {
