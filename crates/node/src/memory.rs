@@ -2,6 +2,7 @@
 //!
 //! A request that does not fit gets `Overloaded`. It never waits, since it may hold memory already.
 //! Large requests leave an eighth of the budget to small ones, and those of one volume take half.
+//! Writes can wait for a migration, which needs fetches, so a volume's other requests always have an eighth.
 //!
 //! Invariant: `used_bytes` is the sum of all reservations, and at most `capacity_bytes`.
 
@@ -27,19 +28,39 @@ const MAX_UNCHARGED_RESULT_BYTES: usize = 1 << 10;
 /// The hash of a volume's name.
 type VolumeKey = u64;
 
+/// Decides how much of the budget the large requests of one volume may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RequestClass {
+    /// A write that waits while another device has reserved the volume.
+    Write,
+    /// An administrator's request with a reservation ticket. One may exceed the volume's half.
+    Migration,
+    Other,
+}
+
+type ShareKey = (VolumeKey, RequestClass);
+
 /// The memory that requests may use.
 pub struct MemoryBudget {
     capacity_bytes: usize,
     used_bytes: AtomicUsize,
-    /// The large reservations of each volume that has any.
-    large_bytes: Mutex<HashMap<VolumeKey, usize>>,
+    /// The large reservations of each volume and class that has any.
+    large_bytes: Mutex<HashMap<ShareKey, usize>>,
+    /// The part of `used_bytes` that waiting watchers hold.
+    watcher_bytes: AtomicUsize,
 }
 
 /// The memory of one request, which is returned to the budget when this is dropped.
 pub struct Reservation {
     budget: Arc<MemoryBudget>,
-    volume: VolumeKey,
+    share: ShareKey,
     byte_count: Mutex<usize>,
+    watcher_bytes: usize,
+}
+
+fn try_add_bytes(counter: &AtomicUsize, byte_count: usize, limit: usize) -> bool {
+    let add = |used: usize| used.checked_add(byte_count).filter(|used| *used <= limit);
+    counter.fetch_update(Relaxed, Relaxed, add).is_ok()
 }
 
 fn get_large_bytes(byte_count: usize) -> usize {
@@ -48,12 +69,40 @@ fn get_large_bytes(byte_count: usize) -> usize {
 
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, used_bytes: 0.into(), large_bytes: Mutex::default() })
+        let (used_bytes, large_bytes, watcher_bytes) = Default::default();
+        Arc::new(Self { capacity_bytes, used_bytes, large_bytes, watcher_bytes })
     }
 
     /// Returns an empty reservation for a request to `volume`.
     pub fn create_reservation(self: &Arc<Self>, volume: VolumeKey) -> Reservation {
-        Reservation { budget: self.clone(), volume, byte_count: Mutex::new(0) }
+        self.create_class_reservation(volume, RequestClass::Other)
+    }
+
+    /// Returns an empty reservation for a request of `class` to `volume`.
+    pub fn create_class_reservation(
+        self: &Arc<Self>,
+        volume: VolumeKey,
+        class: RequestClass,
+    ) -> Reservation {
+        Reservation {
+            budget: self.clone(),
+            share: (volume, class),
+            byte_count: Mutex::new(0),
+            watcher_bytes: 0,
+        }
+    }
+
+    /// Reserves the memory of a watcher, if all watchers then hold at most `max_total_bytes`.
+    pub fn try_reserve_watcher(
+        self: &Arc<Self>,
+        volume: VolumeKey,
+        byte_count: usize,
+        max_total_bytes: usize,
+    ) -> Option<Reservation> {
+        let mut reservation = self.create_reservation(volume);
+        reservation.watcher_bytes = try_add_bytes(&self.watcher_bytes, byte_count, max_total_bytes)
+            .then_some(byte_count)?;
+        reservation.add_bytes(byte_count).ok().map(|()| reservation)
     }
 
     /// Returns the size of the budget.
@@ -66,21 +115,26 @@ impl MemoryBudget {
         self.used_bytes.load(Relaxed)
     }
 
-    fn try_take_bytes(&self, byte_count: usize, limit: usize) -> bool {
-        let add = |used: usize| Some(used + byte_count).filter(|used| *used <= limit);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
-    }
-
-    fn try_resize(&self, volume: VolumeKey, old_bytes: usize, new_bytes: usize) -> bool {
+    fn try_resize(&self, share: ShareKey, old_bytes: usize, new_bytes: usize) -> bool {
+        let (capacity_bytes, added_bytes) = (self.capacity_bytes, new_bytes - old_bytes);
         if new_bytes <= SMALL_BYTES {
-            return self.try_take_bytes(new_bytes - old_bytes, self.capacity_bytes);
+            return try_add_bytes(&self.used_bytes, added_bytes, capacity_bytes);
         }
-        let mut large_bytes = self.large_bytes.lock();
-        let other_bytes = large_bytes.get(&volume).unwrap_or(&0) - get_large_bytes(old_bytes);
-        let fits = (other_bytes == 0 || other_bytes + new_bytes <= self.capacity_bytes / 2)
-            && self.try_take_bytes(new_bytes - old_bytes, self.capacity_bytes / 8 * 7);
+        let (mut large_bytes, (volume, class)) = (self.large_bytes.lock(), share);
+        let get_bytes = |class| large_bytes.get(&(volume, class)).copied().unwrap_or(0);
+        let class_bytes = get_bytes(class) - get_large_bytes(old_bytes) + new_bytes;
+        let classes = [RequestClass::Write, RequestClass::Migration, RequestClass::Other];
+        let volume_bytes =
+            classes.map(get_bytes).iter().sum::<usize>() - get_bytes(class) + class_bytes;
+        let is_exempt = match class {
+            RequestClass::Write => false,
+            RequestClass::Migration => class_bytes == new_bytes,
+            RequestClass::Other => class_bytes <= capacity_bytes / 8,
+        };
+        let fits = (is_exempt || volume_bytes == new_bytes || volume_bytes <= capacity_bytes / 2)
+            && try_add_bytes(&self.used_bytes, added_bytes, capacity_bytes / 8 * 7);
         if fits {
-            large_bytes.insert(volume, other_bytes + new_bytes);
+            large_bytes.insert(share, class_bytes);
         }
         fits
     }
@@ -125,7 +179,7 @@ impl Reservation {
     fn grow(&self, byte_count: usize) -> Result<usize> {
         let mut held_bytes = self.byte_count.lock();
         let added_bytes = byte_count.min(self.budget.capacity_bytes / 4 * 3 - *held_bytes);
-        if !self.budget.try_resize(self.volume, *held_bytes, *held_bytes + added_bytes) {
+        if !self.budget.try_resize(self.share, *held_bytes, *held_bytes + added_bytes) {
             metrics::counter!("lazypage_memory_refusals_total").increment(1);
             let reason = format!("request_memory_bytes has no room for {byte_count} more bytes");
             return Err(create_overload_error(reason));
@@ -142,9 +196,9 @@ impl Reservation {
         self.budget.used_bytes.fetch_sub(byte_count, Relaxed);
         if removed_bytes > 0 {
             let mut large_bytes = self.budget.large_bytes.lock();
-            let total_bytes = large_bytes.remove(&self.volume).expect("the reservation is counted");
+            let total_bytes = large_bytes.remove(&self.share).expect("the reservation is counted");
             let remaining_bytes = Some(total_bytes - removed_bytes).filter(|count| *count > 0);
-            large_bytes.extend(remaining_bytes.map(|count| (self.volume, count)));
+            large_bytes.extend(remaining_bytes.map(|count| (self.share, count)));
         }
     }
 }
@@ -153,6 +207,9 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let byte_count = *self.byte_count.get_mut();
         self.shrink(byte_count);
+        if self.watcher_bytes > 0 {
+            self.budget.watcher_bytes.fetch_sub(self.watcher_bytes, Relaxed);
+        }
     }
 }
 
@@ -212,6 +269,25 @@ mod tests {
         let held = [(1, MIB), (2, MIB), (3, MIB), (1, MIB / 4)]
             .map(|(volume, byte_count)| fill_budget(&budget, volume, byte_count));
         assert_eq!(held.each_ref().map(Vec::len), [32, 24, 0, 32]);
+        drop(held);
+        assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn waiting_writes_leave_room_for_the_fetches_and_the_commit_of_a_migration() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let reserve_bytes = |class, byte_count| {
+            let reservation = budget.create_class_reservation(1, class);
+            reservation.add_bytes(byte_count).ok().map(|()| reservation)
+        };
+        let requests = [
+            (RequestClass::Write, MIB),
+            (RequestClass::Other, MIB),
+            (RequestClass::Migration, 6 * MIB),
+        ];
+        let held = requests
+            .map(|(class, size)| Vec::from_iter(std::iter::from_fn(|| reserve_bytes(class, size))));
+        assert_eq!(held.each_ref().map(Vec::len), [32, 8, 1]);
         drop(held);
         assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
     }

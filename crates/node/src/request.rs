@@ -10,7 +10,7 @@ use lazypage_core::{
     script::Script,
     wire::{
         ClusterOperation, Envelope, Exchange, FeedOperation, MAX_LISTED_VALUE_COUNT, Operation,
-        Prefetch, Request, VolumeAdminOperation, WriteBody,
+        Prefetch, Request, VolumeAdminOperation, WriteBody, encode_envelope,
     },
 };
 use lazypage_transport::{
@@ -18,7 +18,11 @@ use lazypage_transport::{
     token::{ALL_VOLUMES, Claims},
 };
 
-use crate::{memory::Reservation, node::Node, watchers::count_filter_bytes};
+use crate::{
+    memory::{RequestClass, Reservation},
+    node::Node,
+    watchers::reserve_filter,
+};
 
 /// The memory of a running request apart from its message: its task, frames and stream.
 const BASE_REQUEST_BYTES: usize = 16 << 10;
@@ -45,10 +49,10 @@ pub fn authenticate_token(node: &Node, token: &str) -> Result<Arc<Claims>> {
 /// Checks the permissions and the limits of a request.
 pub fn authorize_request(
     node: &Node,
-    DeviceRequest { envelope, encoded, claims }: DeviceRequest,
+    DeviceRequest { envelope, mut encoded, claims }: DeviceRequest,
     is_first_request: bool,
 ) -> Result<AuthorizedRequest> {
-    let Envelope { token, request } = envelope;
+    let Envelope { token, mut request } = envelope;
     match &request {
         Request::Volume { volume, operation } => {
             check_name(&volume.name)?;
@@ -75,26 +79,46 @@ pub fn authorize_request(
             }
         }
     }
-    let memory = Arc::new(reserve_memory(node, &request)?);
+    let memory = Arc::new(reserve_memory(node, &claims, &mut request, &mut encoded)?);
     Ok(AuthorizedRequest { encoded, token, request, claims, is_first_request, memory })
 }
 
-/// Charges the decoded request to the memory budget.
-fn reserve_memory(node: &Node, request: &Request) -> Result<Reservation> {
+/// Charges the decoded request to the memory budget. It may reduce a filter, also in `encoded`.
+fn reserve_memory(
+    node: &Node,
+    claims: &Claims,
+    request: &mut Request,
+    encoded: &mut Bytes,
+) -> Result<Reservation> {
     let Request::Volume { volume, operation } = request else {
         return Ok(node.memory.create_reservation(0));
     };
-    let memory = node.memory.create_reservation(compute_checksum(volume.name.as_bytes()));
+    let volume_key = compute_checksum(volume.name.as_bytes());
+    if let Operation::WaitForChange(filter) = operation {
+        let (memory, is_reduced) = reserve_filter(&node.memory, volume_key, filter, encoded.len());
+        if is_reduced {
+            let envelope = Envelope { token: String::new(), request: request.clone() };
+            *encoded = encode_envelope(&envelope)?;
+        }
+        return Ok(memory);
+    }
+    let class = match operation {
+        Operation::Exchange(Exchange { ticket: Some(_), .. }) => match claims.access {
+            Access::Admin => RequestClass::Migration,
+            _ => RequestClass::Other,
+        },
+        Operation::Exchange(exchange) if !exchange.writes.is_empty() => RequestClass::Write,
+        Operation::Execute(_) => RequestClass::Write,
+        _ => RequestClass::Other,
+    };
+    let memory = node.memory.create_class_reservation(volume_key, class);
     // A script is copied for its recording, its worker and its log entry.
     let copy_count = match operation {
         Operation::Subscribe => return Ok(memory),
-        Operation::WaitForChange(filter) => {
-            return memory.add_bytes(count_filter_bytes(filter)).map(|()| memory);
-        }
         Operation::Stage(_) | Operation::StageValue(_) => 2,
         _ => MAX_LIST_EXPANSION,
     };
-    let message_bytes = count_message_bytes(operation).saturating_mul(copy_count);
+    let message_bytes = count_message_bytes(&*operation).saturating_mul(copy_count);
     memory.add_bytes(message_bytes.saturating_add(BASE_REQUEST_BYTES))?;
     Ok(memory)
 }

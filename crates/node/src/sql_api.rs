@@ -81,7 +81,9 @@ pub async fn serve_sql_request(
         value_count,
         MAX_JSON_VALUE_COUNT,
     )?;
-    memory.add_bytes(2 * body.len() + value_count * JSON_VALUE_BYTES)?;
+    let parsed_bytes = 2 * body.len() + value_count * JSON_VALUE_BYTES;
+    let mut parsing_memory = memory.create_portion();
+    parsing_memory.add_bytes(parsed_bytes)?;
     let time_ms = node.clock.read_time_ms();
     let (envelope, encoded) = convert_json(body.len(), move || {
         let operation = parse_operation(endpoint, &body, time_ms)?;
@@ -90,6 +92,8 @@ pub async fn serve_sql_request(
         encode_envelope(&envelope).map(|encoded| (envelope, encoded))
     })
     .await?;
+    // Each attempt has a reservation of its own, which must not find this one in its volume's share.
+    drop(parsing_memory);
     let transaction_id = match &envelope.request {
         Request::Volume { operation: Operation::Execute(write), .. } => Some(write.transaction_id),
         _ => None,
@@ -107,7 +111,11 @@ pub async fn serve_sql_request(
             transaction_id.is_some() && (error.may_be_applied || error.kind.can_follow_effect());
         let is_repeated =
             error.kind == ErrorKind::Unavailable || (may_be_applied && error.kind.is_transient());
-        if !is_repeated || Instant::now() >= deadline {
+        let mut retry_memory = memory.create_portion();
+        if !is_repeated
+            || Instant::now() >= deadline
+            || retry_memory.add_bytes(parsed_bytes).is_err()
+        {
             break error;
         }
         sleep(RETRY_INTERVAL).await;

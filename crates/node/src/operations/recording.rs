@@ -268,7 +268,7 @@ pub async fn record_writes(
 
 /// Runs each of `scripts` on top of the earlier ones, for the purpose that `get_purpose` gives its
 /// index. A recording has only what that purpose needs. If the changes of the leading scripts exceed
-/// the session's limit, it returns their recordings and that error.
+/// the session's limit, or their recordings the request's memory, it returns those and that error.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
@@ -290,7 +290,9 @@ async fn record_scripts(
         };
         // The request's charge covers a copy of the script.
         let added_bytes = count_memory_bytes(&recording).saturating_sub(count_memory_bytes(script));
-        context.memory.add_result_bytes(added_bytes)?;
+        if let Err(error) = context.memory.add_result_bytes(added_bytes) {
+            return Ok((recordings, Some(error)));
+        }
         recordings.push(recording);
     }
     Ok((recordings, None))

@@ -5,6 +5,7 @@
 
 mod index;
 mod matching;
+mod reservation;
 
 use std::{
     collections::BTreeMap,
@@ -17,7 +18,7 @@ use lazypage_shard::{Shard, SnapshotView, VolumeHead};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-pub use self::matching::count_filter_bytes;
+pub use self::reservation::reserve_filter;
 use self::{
     index::{WatcherId, WatcherIndex},
     matching::{IndexedFilter, find_matches, visit_fingerprints},

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use lazypage_core::limits::{MAX_MESSAGE_BYTES, check_limit};
-use lazypage_core::wire::{Envelope, Frame, decode_envelope, encode_frame};
+use lazypage_core::wire::{Envelope, Frame, Operation, Request, decode_envelope, encode_frame};
 use lazypage_core::{Error, Result, bail, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -245,12 +245,19 @@ impl RequestService {
     ) {
         let sink = FrameSink { session: Some(session.clone()), ..sink };
         let result = async {
-            let RequestBuffer { bytes, flags, may_be_replayed, permit: _permit } = upload?;
+            let RequestBuffer { bytes, flags, may_be_replayed, permit } = upload?;
             let verify_token = |token: &str| self.handler.verify_token(token);
             let request = session.decode_request(flags, bytes.into(), verify_token)?;
             if may_be_replayed && !is_replay_safe(&request.envelope.request) {
                 bail!(InvalidArgument, "this request must not be sent in a first flight");
             }
+            // A watcher waits without a time limit, so its handler accounts for `encoded`.
+            let _permit = permit.filter(|_| {
+                !matches!(
+                    request.envelope.request,
+                    Request::Volume { operation: Operation::WaitForChange(_), .. }
+                )
+            });
             let handle_request = self.handler.handle_request(request, context, sink.clone());
             let result = AssertUnwindSafe(handle_request).catch_unwind().await;
             result.map_err(|_| error!(Internal, "the request handler panicked"))
