@@ -48,7 +48,19 @@ the real servers. It also shows that the new policy makes more moves than the ol
 - **Never moving the busiest shard** starved it for all 210 s on a host that withholds 35%, which was worse than the first balancer. No neighbour has room for it before
   giving up its own shards. Nodes now report steal time, and a difference of 0.2 that lasts 12 to 20 s moves the shard, at most once in 5 minutes.
 
+## At full size: too many moves
+One run of commit `f066b68f`, in which the hosts withheld 10 of the 48 cores. The largest database's shard stayed, and had its node alone after 21 s.
+But **about 60 leaders moved during the load, and about 130 in the setup**, whose bursts pass from node to node. 724 of 7,140 requests a second were forwarded
+because of an outdated leader, which is 10% against the target of 5%. Other causes had 3 a second, apart from the standbys' hedges.
+
+The model had lacked an overload that keeps changing its node. With one that does so every 8 s, 54 to 76 leaders moved in 240 s. Now recent moves slow the
+integration of an imbalance: one move per node in the last 2 minutes makes it seven times slower. That leaves 14 to 23 moves. The table above predates this change,
+which removes up to two moves from its medians, and raises the overload on a host that withholds CPU time from 54, 64 s to 61, 91 s.
+
+A node with a heavy shard is exempt. Exempting only pressures above 1 left a starved shard beside five others after 10 s.
+
 ## Not done
+- Every shard leaves a disk that is slow for a few seconds, whatever the damping. That appears to have caused three bursts of 8 moves in that setup.
 - Another process that takes CPU time is no steal time. A heavy shard leaves such a node only for one that has room at once.
 - A shard's cost is assumed equal on all processors. A slower receiver corrects that by its own moves.
 - When the cluster as a whole lacks CPU time, a starved shard may stay below 0.15, and gets no reserve.

@@ -32,6 +32,12 @@ const MIN_BUSIEST_IMBALANCE_SECONDS: f64 = 4.0;
 const MAX_IMBALANCE: f64 = 0.35;
 /// How much of the integral is forgotten in each second without an overload.
 const IMBALANCE_DECAY_PER_SECOND: f64 = 0.04;
+/// Each recent move for load per node adds this to the divisor of an imbalance. So leaders stop
+/// following a load that keeps changing, and still leave a node that stays overloaded. A node
+/// with a heavy shard is exempt.
+const DAMPING_PER_MOVE: f64 = 6.0;
+/// The time constant with which such moves are forgotten.
+const DAMPING_DECAY_TIME: Duration = Duration::from_secs(120);
 /// Limits the weight of a round that follows a gap in the planning.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// The time for a transfer, and for the measurements to follow it.
@@ -58,6 +64,8 @@ pub struct LoadBalancer {
     node_move_times: BTreeMap<NodeId, Instant>,
     shard_move_times: BTreeMap<GroupId, Instant>,
     busiest_move_time: Option<Instant>,
+    /// A decaying count of the moves for load.
+    recent_move_count: f64,
     displacements: BTreeMap<GroupId, Displacement>,
 }
 
@@ -96,11 +104,16 @@ impl LoadBalancer {
         elapsed: Duration,
         now: Instant,
     ) {
+        self.recent_move_count *= (-elapsed.div_duration_f64(DAMPING_DECAY_TIME)).exp();
+        let moves_per_node = self.recent_move_count / model.count_nodes().max(1) as f64;
         let mut sources = BTreeSet::new();
         for node_id in model.list_nodes() {
             let relief = model.is_overloaded(node_id).then(|| model.find_relief(node_id)).flatten();
-            let rate =
-                relief.map_or(-IMBALANCE_DECAY_PER_SECOND, |it| it.imbalance.min(MAX_IMBALANCE));
+            let rate = relief.map_or(-IMBALANCE_DECAY_PER_SECOND, |it| {
+                let is_urgent = it.is_busiest || model.has_heavy_shard(node_id);
+                let damping = if is_urgent { 0.0 } else { DAMPING_PER_MOVE * moves_per_node };
+                it.imbalance.min(MAX_IMBALANCE) / (1.0 + damping)
+            });
             let integral = self.imbalance_seconds.entry(node_id).or_default();
             *integral = (*integral + rate * elapsed.as_secs_f64())
                 .clamp(0.0, MIN_BUSIEST_IMBALANCE_SECONDS);
@@ -120,6 +133,7 @@ impl LoadBalancer {
                 sources.remove(&(source, may_move_busiest));
                 continue;
             };
+            self.recent_move_count += moves.len() as f64;
             moves.into_iter().for_each(|it| self.apply_move(topology, model, it, now));
             self.busiest_move_time = self.busiest_move_time.or(is_busiest.then_some(now));
             if is_busiest || model.compute_pressure(source) <= RELIEVED_PRESSURE {
@@ -162,8 +176,8 @@ impl LoadBalancer {
         let Move { shard_id, source, target } = next_move;
         tracing::info!(
             shard_id,
-            source,
-            target,
+            source_id = source,
+            target_id = target,
             cost = model.get_cost(shard_id),
             source_pressure = model.compute_pressure(source),
             target_pressure = model.compute_pressure(target),

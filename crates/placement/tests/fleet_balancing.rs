@@ -311,3 +311,17 @@ fn leaders_return_after_a_burst_and_stay_after_a_long_peak() {
         assert_eq!(return_count + fleet.run_rounds(60).moved_shard_ids.len(), move_count);
     }
 }
+
+#[test]
+fn leaders_stop_following_an_overload_that_keeps_changing_its_node() {
+    for seed in 0..SEED_COUNT {
+        let (mut fleet, mut move_count) = (Fleet::new(0.45, 0.0, seed), 0);
+        for _ in 0..30 {
+            let node_id = fleet.rng.random_range(1..=6);
+            fleet.withheld_shares =
+                NODE_IDS.map(|id| (id, if id == node_id { 0.45 } else { 0.0 })).into();
+            move_count += fleet.run_rounds(8).moved_shard_ids.len();
+        }
+        assert!(move_count <= 30, "seed {seed}: {move_count} moves");
+    }
+}

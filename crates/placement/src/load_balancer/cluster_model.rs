@@ -90,6 +90,7 @@ struct ShardModel {
 
 pub(super) struct ClusterModel {
     nodes: BTreeMap<NodeId, NodeModel>,
+    node_count: usize,
     shards: BTreeMap<GroupId, ShardModel>,
     /// The default leaders of the shards that have a temporary one.
     relieved_nodes: BTreeSet<NodeId>,
@@ -128,7 +129,7 @@ impl ClusterModel {
             };
             shards.insert(shard_id, shard);
         }
-        Self { nodes, shards, relieved_nodes }
+        Self { node_count: nodes.len(), nodes, shards, relieved_nodes }
     }
 
     /// Excludes the shard from the moves of this round.
@@ -140,6 +141,11 @@ impl ClusterModel {
     pub fn remove_node(&mut self, node_id: NodeId) {
         self.nodes.remove(&node_id);
         self.shards.retain(|_, shard| shard.leader != node_id);
+    }
+
+    /// Counts the nodes that may lead, including those that this round excludes.
+    pub fn count_nodes(&self) -> usize {
+        self.node_count
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
@@ -179,12 +185,16 @@ impl ClusterModel {
         self.nodes[&node_id].compute_pressure(0.0)
     }
 
+    pub fn has_heavy_shard(&self, node_id: NodeId) -> bool {
+        self.nodes[&node_id].costs.values().any(|cost| *cost >= HEAVY_SHARD_COST)
+    }
+
     /// A move costs each sleeping device of the shard a forwarded request, so it needs a real queue,
     /// or a heavy shard that is about to have one.
     pub fn is_overloaded(&self, node_id: NodeId) -> bool {
         let node = &self.nodes[&node_id];
-        let has_heavy_shard = node.costs.values().any(|cost| *cost >= HEAVY_SHARD_COST);
-        let is_at_risk = has_heavy_shard && node.compute_pressure(0.0) >= OVERLOAD_PRESSURE;
+        let is_at_risk =
+            self.has_heavy_shard(node_id) && node.compute_pressure(0.0) >= OVERLOAD_PRESSURE;
         node.utilization >= HIGH_UTILIZATION && (node.is_saturated || is_at_risk)
     }
 
