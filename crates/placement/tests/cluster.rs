@@ -65,8 +65,10 @@ impl ShardHost for Shards {
     }
 
     fn read_request_cpu_times(&self) -> RequestCpuTimes {
-        let shard_time = *self.2.lock() / 4;
-        let by_shard = self.1.lock().keys().map(|shard_id| (*shard_id, shard_time)).collect();
+        // The load meter divides the busy time equally among the shards that this node leads.
+        let (busy_time, groups) = (*self.2.lock(), self.1.lock());
+        let led_groups = groups.iter().filter(|(_, group)| group.get_status().is_serving);
+        let by_shard = led_groups.map(|(shard_id, _)| (*shard_id, busy_time)).collect();
         RequestCpuTimes { by_shard, processor_count: 1, ..Default::default() }
     }
 }
