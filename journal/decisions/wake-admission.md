@@ -8,7 +8,7 @@ A volume deferred writes but never fetches, so each of a wake's eight dependent 
 One node reproduces that. 500 devices of `national.toml`'s kind stay awake on one volume, and others wake. The node and its store have a quota of half a core.
 The machine had a load average of 100 to 240, and the same work took up to 30% more CPU time on one core than on another. So the counts are more exact than the rates.
 
-| 637217c7, one run each | 85 commits/s offered | 300 offered |
+| 3842cda2, one run each | 85 commits/s offered | 300 offered |
 | --- | --- | --- |
 | Commits per CPU second | 160 | 91 |
 | Wakes complete | 96% | 1% |
@@ -27,7 +27,7 @@ and all 500 devices had one waiting. Reads also went on while writes were deferr
   This replaces the slack of [prelude-cache.md](prelude-cache.md).
 - **A deferred device returns with a quantum** of 12 requests, whose last 4 are for writes.
 
-No message changed. A device of 0.4.0 already repeats a fetch after `Overloaded`.
+No message changed. By its source, a device of 0.4.0 already repeats a fetch after `Overloaded`.
 
 ## Options
 
@@ -51,7 +51,8 @@ The limit of 0.25 s first applied whenever the volume was CPU-bound. At its capa
 ## Results
 
 `overload.py` with 500 writers and intervals of 25 s, under that quota. Old and new ran side by side, except in the first `recovery` row.
-These runs precede the rule that the limit of 0.25 s needs delays of 2 s. None had a violation. One more run of the second row passed the history check.
+The old build is 3842cda2. The new ones also have other reductions of CPU time, which the options above lack. "New" precedes the rule that the limit of 0.25 s
+needs delays of 2 s, and "final" has it. No run had a violation. The second final run at 270 had the history check, which adds fetches.
 
 | Scenario, offered commits/s | Build | Commits/s | Per CPU second | Wakes complete: while the burst connects; afterwards | Longest wait for a commit, s |
 | --- | --- | --- | --- | --- | --- |
@@ -59,14 +60,16 @@ These runs precede the rule that the limit of 0.25 s needs delays of 2 s. None h
 | `recovery`, 270 | New | 74, 74, 77 | 147, 151, 156 | 29% to 53%; 100% | 34, 37, 36 |
 | `recovery`, 270 | Old | 41, 23 | 84, 47 | 0%; 0% | 41, 50 |
 | `recovery`, 100 | Old; new | 53; 82 | 112; 164 | Old: 2%; 1%. New: 94%; 100% | 35; 20 |
+| `recovery`, 85, later | Old; final | 69; 77 | 143; 155 | Old: 67%; 12%. Final: 100%; 100%, without a deferral | 23; 23 |
+| `recovery`, 270 | Final | 76, 73 | 152, 146 | 33% to 35%; 100% | 35, 33 |
 | `volume`, 220 | New | 218 | 495 | | 3 |
 | `volume`, 660 to 700 | New | 207, 184, 198 | 416, 368, 407 | | 26, 33, 32 |
 | `volume`, 660 to 700 | Old | 217, 187, 191 | 442, 381, 388 | | 25, 27, 26 |
 
 | Target | Measured | Verdict |
 | --- | --- | --- |
-| 90% of the highest goodput | With reads and wakes: 90% of the new build's 82 commits/s, and 89% of the old one's 83. With only writes: 84% | Borderline, and missed |
-| No device starves | A device can wait for 37 s, where an equal share is a commit every 8 s | Missed |
+| 90% of the highest goodput | With reads and wakes: 89% of the new builds' 82 commits/s, and 88% of the old one's 83. With only writes: 84% | Missed |
+| No device starves | A device can wait for 37 s. An equal share is a commit every 8 s | Missed |
 | The p99 is normal within 10 s | A wake's p99 stays at 1.3 to 2.7 s throughout. Commits of devices that stay awake take over 20 s to recover | Met only for wakes |
 | Other volumes' p99 | On the bad link, 362 ms alone, 449 ms beside the old build's busy volume, and 470 ms beside the new one's, in one run each | Unchanged |
 
