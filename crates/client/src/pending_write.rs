@@ -26,6 +26,8 @@ pub struct PendingWrite {
     own_commit: Option<(SnapshotId, Lsn)>,
     /// Hides a refusal from other calls, until this handle has returned it.
     claim: Option<WriteClaim>,
+    /// Whether this handle's call has put the write in the outbox without sending it.
+    is_queued_offline: bool,
     /// A refusal that `wait` returns also removes the write.
     is_removed_on_refusal: bool,
 }
@@ -161,8 +163,16 @@ impl Engine {
         let mut local = WriteResult::create_queued(id, lsn, submission.start_statistics);
         local.rows = submission.rows;
         let is_removed_on_refusal = submission.is_online;
+        let is_queued_offline = !submission.is_online;
         let pending = PendingWrite::create_finished(self, local);
-        Ok(PendingWrite { watcher, own_commit, claim, is_removed_on_refusal, ..pending })
+        Ok(PendingWrite {
+            watcher,
+            own_commit,
+            claim,
+            is_queued_offline,
+            is_removed_on_refusal,
+            ..pending
+        })
     }
 }
 
@@ -185,7 +195,15 @@ impl PendingWrite {
     /// Returns a handle for a transaction whose result is already known.
     pub(crate) fn create_finished(engine: &Arc<Engine>, local: WriteResult) -> Self {
         let (engine, watcher) = (engine.clone(), Arc::default());
-        Self { engine, local, watcher, own_commit: None, claim: None, is_removed_on_refusal: false }
+        Self {
+            engine,
+            local,
+            watcher,
+            own_commit: None,
+            claim: None,
+            is_queued_offline: false,
+            is_removed_on_refusal: false,
+        }
     }
 
     pub(crate) fn attach(engine: &Arc<Engine>, id: TransactionId) -> Option<Self> {
@@ -321,8 +339,11 @@ impl PendingWrite {
     }
 
     /// Waits if the replica is online, and otherwise leaves the write queued.
+    ///
+    /// Another thread may decide a write that was queued offline at once. Its refusal stays in the
+    /// outbox, where a resolution can still apply it, so this call must not return it.
     pub(crate) fn wait_if_online(mut self, is_online: bool) -> Result<WriteResult> {
-        if is_online || self.is_decided() {
+        if !self.is_queued_offline && (is_online || self.is_decided()) {
             self.wait_as_latest_attempt()
         } else {
             Ok(self.get_local_result())
