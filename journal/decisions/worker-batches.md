@@ -17,7 +17,9 @@ At full size, `national.toml` took 5.5 to 6.3 ms of server CPU per commit, again
 | The worker's side of a job; of a page request | 0.4; 0.3 |
 | **All** | **6.0** |
 
-The whole kernel had 28%. So the switches do not explain the miss, unless through cold caches, for which these VMs have no counters.
+A further 3.0% were in the interrupts by which another core asks for a switch. The profile does not name their senders, which include the VMs' network tunnel.
+
+The whole kernel had 28%. So the switches cost about a tenth, and do not explain the miss, unless through cold caches, for which these VMs have no counters.
 The same profile had 11% in loading catalogs, compiling their statements and evicting them. [worker-homes](worker-homes.md#second-round) treats that.
 
 ## Batches
@@ -50,13 +52,13 @@ The first column ran under `perf record -p`, which makes a switch dearer. So the
 | Range deltas compare words and blocks. Instructions for one synthetic page | 23,300 | 21,400 |
 | The same, in percent of the local samples | 1.5 | 1.5; 1.2 |
 
-The second gains nothing that a profile shows. Its time is probably in misses of the processor's caches. The output of both is unchanged.
+With LTO at full size, that search had 0.5 to 1.1%. The second change gains nothing that a profile shows. Its time is probably in misses of the processor's caches. The output of both is unchanged.
 
 ## What failed, and what was not built
 | Option | Result |
 | --- | --- |
 | Pinning the calling thread during a job, so that its wake-up needs no other core | Switched every 250 ms within one run: 970 ± 22 against 942 ± 18 ms of CPU time a second. That machine had no idle core, so the case that it is meant for is untested |
-| One thread for each worker, which owns its volumes | Not built. It could remove at most the 2.4% of the three rows on workers |
+| One thread for each worker, which owns its volumes | Not built. It could remove the 2.4% of the three rows on workers, and a part of the interrupts |
 | Scripts by hash, instead of their text and expectations in each job | Not built. The worker's decoding is 1.3% |
 
 ## What remains

@@ -190,10 +190,10 @@ impl InlineRunner {
             max_retained_bytes: pool.max_retained_bytes,
         };
         let mut message = NodeMessage::RunInline(Box::new(job));
-        let mut is_batch = !later_scripts.is_empty();
+        let mut later_count = later_scripts.len();
         let message = encode_short_message(&message).or_else(|| {
             if let NodeMessage::RunInline(job) = &mut message {
-                (job.later_scripts, is_batch) = Default::default();
+                (job.later_scripts, later_count) = Default::default();
             }
             let is_allowed = lazypage_core::count_message_bytes(script) <= MAX_VALUE_BYTES;
             is_allowed.then(|| encode_message(&message).ok())?
@@ -207,12 +207,16 @@ impl InlineRunner {
         let mut message = message;
         let (result, has_next_script) = loop {
             match self.serve_script(&mut worker, std::mem::take(&mut message)) {
+                Ok((_, true)) if later_count == 0 => {
+                    return Err(error!(Internal, "a SQL worker ran too many scripts").into());
+                }
                 Ok((Ok(result), true)) => {
+                    later_count -= 1;
                     handle_result(&mut self.pages.0.lock(), result, self.cpu_time)
                 }
                 Ok(last) => break last,
                 Err(interruption) => {
-                    if is_batch {
+                    if later_count > 0 {
                         self.unattributed_time = std::mem::take(&mut self.cpu_time);
                     }
                     return Err(interruption);

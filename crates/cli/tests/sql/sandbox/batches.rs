@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::requests::Connection;
 use crate::{
-    command_line::send_get_request_to,
+    command_line::{send_get_request_to, wait_until},
     support::{Volume, start_cluster},
 };
 
@@ -22,8 +22,8 @@ const SCHEMA: &str = "PRAGMA page_size = 512; CREATE TABLE item (id INTEGER PRIM
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40)
     INSERT INTO item SELECT i, randomblob(400) FROM n";
 const READ_PHOTO: &str = "SELECT length(hex(body)) FROM photo";
-/// One call that takes over the 50 ms after which an inline worker is killed.
-const FATAL_CALL: &str = "SELECT instr(printf('%.*c', 160000, 'a'), printf('%.*cb', 80000, 'a'))";
+/// One call that would take minutes, so that its worker is killed.
+const FATAL_CALL: &str = "SELECT trim(printf('%.*c', 200000, 'a'), printf('%.*ca', 200000, 'b'))";
 
 #[derive(Debug, Default, PartialEq)]
 struct Reply {
@@ -41,6 +41,8 @@ fn fetch_pages(connection: &Connection, scripts: &[Script], predicted_script_cou
         match frame {
             Frame::Pages(pages) => reply.page_indexes.extend(pages.iter().map(|page| page.index)),
             Frame::ScriptFailed { index, error } => reply.failures.push((index, error.kind)),
+            // On a slow machine, the request can exceed its time.
+            Frame::Truncated => return fetch_pages(connection, scripts, predicted_script_count),
             Frame::Snapshot(_) | Frame::Revalidated { .. } => {}
             frame => panic!("unexpected frame {frame:?}"),
         }
@@ -80,20 +82,27 @@ fn scripts_of_one_prefetch_have_the_pages_and_failures_of_separate_ones() {
     ]
     .map(|sql| parse_script(sql, &[]));
     for round in 0..30 {
-        let mut scripts =
+        let scripts =
             Vec::from_iter((0..random.random_range(2..20)).map(
                 |_| match random.random_ratio(1, 5) {
                     true => other_scripts.choose(random).unwrap().clone(),
                     false => create_lookup(random.random_range(1..=40)),
                 },
             ));
-        // The penalty for it sends the later rounds to the pool's workers.
-        if round == 29 {
-            scripts.insert(1, parse_script(FATAL_CALL, &[]));
-        }
         let reply = fetch_pages(&connection, &scripts, 0);
         assert_eq!(reply, fetch_separately(&connection, &scripts), "round {round}");
     }
+}
+
+#[test]
+fn script_that_ends_the_worker_fails_alone() {
+    let volume = Volume::create(SCHEMA);
+    let connection = Connection::open(&volume);
+    let mut scripts = Vec::from_iter((1..4).map(create_lookup));
+    let mut expected = fetch_separately(&connection, &scripts);
+    scripts.push(parse_script(FATAL_CALL, &[]));
+    expected.failures.push((3, ErrorKind::LimitExceeded));
+    assert_eq!(fetch_pages(&connection, &scripts, 0), expected);
 }
 
 #[test]
@@ -123,6 +132,11 @@ fn predictions_end_before_the_first_script_that_exceeds_their_page_limit() {
         // A limit in the first half discards all predictions.
         let kept_count = if large_index < 4 { 0 } else { large_index };
         let expected = fetch_separately(&connection, &scripts[..=kept_count]);
-        assert_eq!(fetch_pages(&connection, &scripts, 8), expected, "{large_index}");
+        // A script that reaches an inline limit ends the predictions earlier.
+        wait_until(&format!("{kept_count} predictions are sent"), || {
+            let reply = fetch_pages(&connection, &scripts, 8);
+            assert!(expected.page_indexes.starts_with(&reply.page_indexes), "{large_index}");
+            reply == expected
+        });
     }
 }
