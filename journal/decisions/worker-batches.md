@@ -19,7 +19,8 @@ At full size, `national.toml` took 5.5 to 6.3 ms of server CPU per commit, again
 
 A further 3.0% were in the interrupts by which another core asks for a switch. The profile does not name their senders, which include the VMs' network tunnel.
 
-The whole kernel had 28%. So the switches cost about a tenth, and do not explain the miss, unless through cold caches, for which these VMs have no counters.
+The whole kernel had 28%. So the switches cost about a tenth of the CPU time. That excludes cold caches, for which these VMs have no counters,
+and the time in which an idle virtual processor wakes, which no profile of the guest shows.
 The same profile had 11% in loading catalogs, compiling their statements and evicting them. [worker-homes](worker-homes.md#second-round) treats that.
 
 ## Batches
