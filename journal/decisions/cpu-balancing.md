@@ -61,6 +61,7 @@ A node with a heavy shard is exempt. Exempting only pressures above 1 left a sta
 
 ## Not done
 - Every shard leaves a disk that is slow for a few seconds, whatever the damping. That appears to have caused three bursts of 8 moves in that setup.
+  That build had also lost the confirmation time of 1.4 s for a slow disk, which is restored.
 - Another process that takes CPU time is no steal time. A heavy shard leaves such a node only for one that has room at once.
 - A shard's cost is assumed equal on all processors. A slower receiver corrects that by its own moves.
 - When the cluster as a whole lacks CPU time, a starved shard may stay below 0.15, and gets no reserve.

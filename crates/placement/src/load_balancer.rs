@@ -40,6 +40,8 @@ const DAMPING_PER_MOVE: f64 = 6.0;
 const DAMPING_DECAY_TIME: Duration = Duration::from_secs(120);
 /// Limits the weight of a round that follows a gap in the planning.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
+/// A disk that is slow for a shorter time keeps its leaderships.
+const SLOW_DISK_CONFIRMATION_TIME: Duration = Duration::from_millis(1400);
 /// The time for a transfer, and for the measurements to follow it.
 const NODE_COOLDOWN: Duration = Duration::from_secs(4);
 const SHARD_COOLDOWN: Duration = Duration::from_secs(30);
@@ -61,6 +63,8 @@ struct Displacement {
 pub struct LoadBalancer {
     round_time: Option<Instant>,
     imbalance_seconds: BTreeMap<NodeId, f64>,
+    /// Since when each node's disk has been slow in every round.
+    slow_disk_times: BTreeMap<NodeId, Instant>,
     node_move_times: BTreeMap<NodeId, Instant>,
     shard_move_times: BTreeMap<GroupId, Instant>,
     busiest_move_time: Option<Instant>,
@@ -90,7 +94,12 @@ impl LoadBalancer {
             set_preferred_leader(topology, shard_id, leader);
         }
         self.node_move_times.keys().for_each(|node_id| model.remove_node(*node_id));
-        while let Some(next_move) = model.find_disk_move() {
+        let get_slow_time = |id| (id, self.slow_disk_times.get(&id).copied().unwrap_or(now));
+        self.slow_disk_times = model.list_slow_disks().into_iter().map(get_slow_time).collect();
+        let slow_disks = self.slow_disk_times.iter();
+        let confirmed = slow_disks.filter(|(_, time)| now - **time >= SLOW_DISK_CONFIRMATION_TIME);
+        let sources = Vec::from_iter(confirmed.map(|(node_id, _)| *node_id));
+        while let Some(next_move) = model.find_disk_move(&sources) {
             self.apply_move(topology, &mut model, next_move, now);
         }
         self.relieve_nodes(topology, &mut model, elapsed, now);

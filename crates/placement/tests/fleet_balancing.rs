@@ -325,3 +325,14 @@ fn leaders_stop_following_an_overload_that_keeps_changing_its_node() {
         assert!(move_count <= 30, "seed {seed}: {move_count} moves");
     }
 }
+
+#[test]
+fn disk_that_is_slow_for_one_second_keeps_its_leaderships() {
+    for (slow_s, expected_count) in [(1, 0), (3, 8)] {
+        let mut fleet = Fleet::new(0.3, 0.0, 0);
+        fleet.run_rounds(5);
+        fleet.loads.get_mut(&1).unwrap().sync_seconds = 0.5;
+        let move_count = fleet.run_rounds(slow_s).moved_shard_ids.len();
+        assert_eq!(move_count, expected_count);
+    }
+}

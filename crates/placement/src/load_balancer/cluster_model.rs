@@ -226,10 +226,15 @@ impl ClusterModel {
             && self.nodes[&target].received_count < MAX_RECEIVED_COUNT
     }
 
-    /// Returns a move from a slow disk, to the target with the lowest pressure and the fewest shards.
-    pub fn find_disk_move(&self) -> Option<Move> {
+    /// Lists the nodes whose disk is slow.
+    pub fn list_slow_disks(&self) -> Vec<NodeId> {
         let slow_nodes = self.nodes.iter().filter(|(_, it)| it.sync_seconds >= SLOW_SYNC_SECONDS);
-        let moves = (slow_nodes.flat_map(|(source, _)| self.iter_moves(*source)))
+        slow_nodes.map(|(node_id, _)| *node_id).collect()
+    }
+
+    /// Returns a move from `sources` to a much faster disk, to the target with the lowest pressure and the fewest shards.
+    pub fn find_disk_move(&self, sources: &[NodeId]) -> Option<Move> {
+        let moves = (sources.iter().flat_map(|source| self.iter_moves(*source)))
             .filter(|it| self.nodes[&it.source].has_slower_disk(&self.nodes[&it.target], 1.0));
         find_minimum(moves, |it| {
             [self.predict_target_pressure(it), self.nodes[&it.target].costs.len() as f64]
