@@ -188,7 +188,9 @@ class BindingDevice(Workload):
                 cells=cells,
                 lsn_range=(first_lsn, last_lsn),
             )
-            with self.recorder.record_call("resolve", action="resolve", operation=operation_ids[0]):
+            with self.recorder.record_call(
+                "resolve", action="resolve", operation=operation_ids[0], blocked=operation_ids[1:]
+            ):
                 self.replica.resolve_conflict(conflict, choices if choices[1:] else choices[0])
 
     def resolve_refusals(self) -> None:

@@ -33,7 +33,11 @@ from common import (
     encode_tables,
 )
 from history_checker import find_feed_violations, find_time_violations
-from retry_checker import SUPERSEDED_RETRY_PATTERN, find_retry_violations
+from retry_checker import (
+    SUPERSEDED_RESOLUTION_PATTERN,
+    SUPERSEDED_RETRY_PATTERN,
+    find_retry_violations,
+)
 from watch_checker import find_watch_violations
 
 # By event type, the violation if its tables or rows differ from the model.
@@ -727,7 +731,10 @@ def check_history(events: list[Event]) -> tuple[list[Violation], Counter[str]]:
             # `find_retry_violations` checks that a later write exists.
             is_documented = is_documented or (
                 (event["type"], error) == ("resolve", "InvalidArgument")
-                and SUPERSEDED_RETRY_PATTERN.search(event["message"])
+                and any(
+                    pattern.search(event["message"])
+                    for pattern in (SUPERSEDED_RETRY_PATTERN, SUPERSEDED_RESOLUTION_PATTERN)
+                )
             )
             # `VolumeChecker.check_outcomes` checks that another resolution exists.
             is_documented = is_documented or (

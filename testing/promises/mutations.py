@@ -117,6 +117,15 @@ def add_converted_write(
     return [*events, *writes, copy, retry]
 
 
+def add_refused_resolution(events: list[Event], **later_fields: Any) -> list[Event]:
+    """Like `add_refused_retry`, with a resolution in place of the retry."""
+    *events, retry = add_refused_retry(events, **later_fields)
+    message = (
+        "write 0 would overwrite job.status, which a later write of this device may have assigned"
+    )
+    return [*events, retry | {"action": "resolve", "message": message}]
+
+
 def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Event]]:
     """Yields histories in which the second write of `add_refused_retry` cannot supersede."""
     yield add_refused_retry(events, replica="other")
@@ -128,6 +137,8 @@ def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Even
         yield add_refused_retry(events, statements=statements)
     yield add_converted_write(events, is_retry_enabled=True, status="queued")
     yield add_converted_write(events, force_replica="other")
+    yield add_refused_resolution(events, replica="other")
+    yield add_refused_resolution(events, time=events[-1]["time"] + 1)
 
 
 def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]:
@@ -289,6 +300,7 @@ def run_self_test() -> list[tuple[str, bool]]:
     for valid_events in (
         events,
         add_refused_retry(events),
+        add_refused_resolution(events),
         add_converted_write(events, is_retry_enabled=True),
         add_converted_write(events, force_replica="source"),
     ):

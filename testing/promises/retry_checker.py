@@ -1,4 +1,4 @@
-"""Checks that a retry is refused as superseded only after a later write of its replica."""
+"""Checks that a retry or a resolution is refused as superseded only after a later write."""
 
 import math
 import re
@@ -8,6 +8,9 @@ from common import Event
 
 SUPERSEDED_RETRY_PATTERN = re.compile(
     "a retry of write .* can overwrite a value that a later write"
+)
+SUPERSEDED_RESOLUTION_PATTERN = re.compile(
+    r"write .* would overwrite job\.\w+, which a later write of this device may have assigned"
 )
 # Each matches the table, the first assigned column if there is one, and the keys of the rows.
 ASSIGNMENT_PATTERNS = (
@@ -70,8 +73,11 @@ def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bo
     def can_supersede(later: Event, refused: Event) -> bool:
         # A write whose accesses the replica does not know counts as assigning every cell of a
         # `script` write. The history does not show which writes those are.
-        return can_be_script(refused, calls) or bool(
-            list_assigned_cells(refused) & list_assigned_cells(later)
+        # For a resolution, so does a queued write whose pages the replica cannot fetch.
+        return (
+            retry["action"] == "resolve"
+            or can_be_script(refused, calls)
+            or bool(list_assigned_cells(refused) & list_assigned_cells(later))
         )
 
     return any(
@@ -91,3 +97,11 @@ def find_retry_violations(events: Mapping[str, list[Event]]) -> Iterator[tuple[s
             event["action"] == "retry" and has_superseding_write(event, events)
         ):
             yield "UnfoundedRefusal", "no later write of the replica assigns its cells", event
+        if SUPERSEDED_RESOLUTION_PATTERN.search(event.get("message", "")) and not (
+            event["action"] == "resolve"
+            and any(
+                has_superseding_write(event | {"operation": operation_id}, events)
+                for operation_id in (event["operation"], *event.get("blocked", ()))
+            )
+        ):
+            yield "UnfoundedRefusal", "the replica has made no later write", event
