@@ -86,6 +86,39 @@ const COMMON_SCENARIOS = {
     await other.execute("CREATE TRIGGER finish AFTER INSERT ON note BEGIN UPDATE job SET status = 'noted' WHERE id = 1; END", [], { retry: true });
     await commitUnseen("UPDATE job SET status = 'cancelled' WHERE id = 1");
     expect(await getFailure(insertNote(database, "last")), "Conflict");
+    expect(await getFailure(insertNote(database, "last")), "no error");
+  },
+
+  async "second-runs"({ open, readJob, updateJob, addHour, insertNote }, [replica, other], expect) {
+    const writers = [
+      (database) => addHour(database, 2),
+      (database) => Promise.all([1, 2, 3].map(() => addHour(database, 2))),
+      (database) => insertNote(database, "freed"),
+      async (database) => expect(await getFailure(insertNote(database, "taken")), "SqlError"),
+      (database) => insertNote(database, "new"),
+      (database) => updateJob(database, 2, { status: "done" }),
+    ];
+    for (const [index, write] of writers.entries()) {
+      for (const [mode, isChanged] of [["strict", true], ["checked", true], ["checked", false], ["strict", true]]) {
+        await other.execute("DELETE FROM note; INSERT INTO note (body) VALUES ('freed'); UPDATE job SET status = 'open'", [], { retry: true });
+        await replica.sync();
+        await replica.query("PRAGMA integrity_check");
+        const database = open(replica, { mode });
+        const { hours } = await readJob(database, 2);
+        const unseenSql = `UPDATE note SET body = 'taken'; UPDATE job SET hours = hours + 10 WHERE id = 2; UPDATE job SET status = 'cancelled' WHERE id = 1 AND ${isChanged}`;
+        await other.execute(unseenSql, [], { retry: true });
+        // A `strict` write that does not run again is itself refused.
+        if (index === 5 && mode === "strict") continue;
+        await write(database);
+        const expectedFailure = mode === "strict" ? "StaleSnapshot" : isChanged ? "Conflict" : "no error";
+        expect([index, mode, await getFailure(updateJob(database, 1, { status: "done" }))], [index, mode, expectedFailure]);
+        expect([index, mode, (await readJob(database, 2)).hours], [index, mode, hours + 10 + ([1, 3][index] ?? 0)]);
+      }
+    }
+    // A read shows the row that has refused an insert.
+    await other.execute("INSERT INTO note (body) VALUES ('unseen')", [], { retry: true });
+    expect(await getFailure(insertNote(open(replica), "unseen")), "SqlError");
+    expect((await replica.query("SELECT count(*) FROM note WHERE body = 'unseen'")).rows, [[1]]);
   },
 
   async "form-transactions"({ open, runTransaction, readJob, updateJob, insertNote, listNotes }, [replica, other], expect) {

@@ -109,6 +109,10 @@ pub struct Device {
     window: WriteWindow,
     /// The tickets of undecided writes.
     tickets: BTreeMap<TransactionId, Ticket>,
+    /// The outbox entries that cause no sync: see [`Self::omit_sync_of_write`].
+    ids_without_sync: Vec<TransactionId>,
+    /// Once this many syncs have finished, one has followed the last of those writes that was refused.
+    required_sync_count: u64,
     /// The ticket under whose reservation the last sync finished.
     granted_ticket: Option<u64>,
     granted_duration: Duration,
@@ -166,6 +170,8 @@ impl Device {
             in_flight: HashSet::new(),
             window: WriteWindow::default(),
             tickets: BTreeMap::new(),
+            ids_without_sync: Vec::new(),
+            required_sync_count: 0,
             granted_ticket: None,
             granted_duration: Duration::ZERO,
             syncs: Syncs::default(),

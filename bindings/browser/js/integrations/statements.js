@@ -3,15 +3,18 @@
 // Invariants:
 // - Rows or a row count that are not known are never reported as none.
 // - Without `retry`, a write never overwrites a value that differs from the one that the replica shows.
+// - A second run that the application has not requested does not change what its later writes are checked against.
 
 import { LazypageError } from "../encoding.js";
+import { KEEP_SNAPSHOT } from "../internal.js";
 import { analyzeRepeatableWrite } from "./repeatable-writes.js";
 
 /** In this mode, a commit to other rows or columns is no conflict. */
 export const DEFAULT_MODE = "checked";
 
+const CONFLICT_ERROR_KINDS = ["Conflict", "StaleSnapshot", "Blocked"];
 /** An old snapshot can cause these errors. */
-const STALE_ERROR_KINDS = ["Conflict", "StaleSnapshot", "SqlError", "Blocked"];
+const STALE_ERROR_KINDS = [...CONFLICT_ERROR_KINDS, "SqlError"];
 /** Returns no row if a table has a trigger or an ON CONFLICT REPLACE constraint, either of which can overwrite rows. */
 const GUARD_SQL = `SELECT 1 WHERE NOT EXISTS (
   SELECT 1 FROM sqlite_schema WHERE tbl_name = ? COLLATE NOCASE AND (type = 'trigger' OR lower(sql) GLOB '*on*conflict*replace*'))`;
@@ -32,7 +35,7 @@ async function runOnLatestSnapshot(source, sql, parameters, mode, table) {
   const guard = { sql: GUARD_SQL, parameters: [table], bind: ["is_repeatable"] };
   for (let attemptCount = 1; ; attemptCount += 1) {
     try {
-      return await source.execute({ statements: [guard, { sql, parameters }] }, [], { mode, retry: true });
+      return await source.execute({ statements: [guard, { sql, parameters }] }, [], { mode, retry: true, [KEEP_SNAPSHOT]: true });
     } catch (error) {
       if (isGuardFailure(error)) contentionEndTimes.get(source).delete(table);
       // The first attempt of a concurrent call can block it.
@@ -45,10 +48,9 @@ async function runOnLatestSnapshot(source, sql, parameters, mode, table) {
 async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   if (!contentionEndTimes.has(source)) contentionEndTimes.set(source, new Map());
   const endTimes = contentionEndTimes.get(source);
-  // A failure of the guard is final here, because its reply moves the replica to a snapshot that nobody has seen.
   if (performance.now() < endTimes.get(table)) return runOnLatestSnapshot(source, sql, parameters, mode, table);
   try {
-    return await source.execute(sql, parameters, { mode });
+    return await source.execute(sql, parameters, { mode, [KEEP_SNAPSHOT]: true });
   } catch (error) {
     if (!STALE_ERROR_KINDS.includes(error.kind) || error.mayBeApplied) throw error;
     const result = await runOnLatestSnapshot(source, sql, parameters, mode, table).catch((failure) => Promise.reject(isGuardFailure(failure) ? error : failure));
@@ -57,13 +59,25 @@ async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   }
 }
 
+/** Commits a write without changing the snapshot that the application's later writes are checked against. */
+async function runSingleWrite(source, sql, parameters, mode, mayRunAgain) {
+  const write = mayRunAgain && analyzeRepeatableWrite(sql);
+  try {
+    return await (write ? runRepeatableWrite(source, sql, parameters, mode, write.table) : source.execute(sql, parameters, { mode, [KEEP_SNAPSHOT]: true }));
+  } catch (error) {
+    // The application learns of this conflict, and may repeat its write. A read gives it the snapshot that the refusal has omitted.
+    if (CONFLICT_ERROR_KINDS.includes(error.kind)) await source.query("SELECT 1", [], { readToken: false }).catch(() => {});
+    throw error;
+  }
+}
+
 /** Resolves to the result of `sql`. Outside a transaction, a write has the options `mode` and `retry`. */
 export async function runStatement(source, sql, parameters, { mode, retry = undefined }) {
   // An edit takes its tokens nevertheless.
   if (isQuery(sql)) return source.query(sql, parameters, { readToken: false });
   // A transaction has no `queue`, and runs again only as a whole.
-  const write = retry === undefined && source.queue && analyzeRepeatableWrite(sql);
-  const result = await (write ? runRepeatableWrite(source, sql, parameters, mode, write.table) : source.execute(sql, parameters, { mode, retry }));
+  const isSingleWrite = source.queue && !retry;
+  const result = await (isSingleWrite ? runSingleWrite(source, sql, parameters, mode, retry === undefined) : source.execute(sql, parameters, { mode, retry }));
   if (result.changedRowCount !== null && !result.isTruncated) return result;
   const { status, transactionId } = result;
   const message = `the write is ${status}, but this device does not know its result`;

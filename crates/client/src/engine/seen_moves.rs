@@ -27,10 +27,16 @@ impl Shared {
     }
 
     /// Fails with `StaleSnapshot` if a foreign move has followed `seen_count`. A repetition of the write
-    /// then passes, as it does after that error from the servers.
-    pub fn check_moves_are_seen(&mut self, seen_count: SeenMoveCount) -> Result<()> {
+    /// then passes, as it does after that error from the servers, unless `is_error_hidden` from the application.
+    pub fn check_moves_are_seen(
+        &mut self,
+        seen_count: SeenMoveCount,
+        is_error_hidden: bool,
+    ) -> Result<()> {
         if seen_count.is_some_and(|count| count < self.state.get_foreign_move_count()) {
-            self.mark_moves_seen();
+            if !is_error_hidden {
+                self.mark_moves_seen();
+            }
             bail!(
                 StaleSnapshot,
                 "another device has committed since this replica's last read or sync; the replica \

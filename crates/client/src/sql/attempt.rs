@@ -106,6 +106,7 @@ impl<'a> Attempt<'a> {
             is_online: self.is_online,
             requires_earlier_writes: self.options.requires_earlier_writes,
             is_background: self.options.is_background,
+            keeps_snapshot: self.options.keeps_snapshot,
             ticket: self.ticket.clone(),
             start_statistics: self.start_statistics,
             seen_move_count: self.seen_move_count,

@@ -6,6 +6,7 @@ use lazypage_replica::{PageWrite, WriteMode, derive_retry_id};
 
 use crate::{
     Replica, WriteResult, WriteStatus,
+    engine::Retry,
     sql::{attempt::Attempt, read::list_prefetch_scripts, session::Session},
 };
 
@@ -38,7 +39,7 @@ impl Replica {
             let start_time = self.engine.get_time();
             let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
-                    self.sync_before_write(&[])?;
+                    self.sync_before_retry(&attempt)?;
                     continue;
                 }
                 // A constraint, a guard or a read token may hold on the latest snapshot.
@@ -46,7 +47,7 @@ impl Replica {
                     if matches!(error.kind, ErrorKind::SqlError | ErrorKind::Conflict)
                         && !std::mem::replace(&mut is_synced, true) =>
                 {
-                    self.sync_before_write(&[])?;
+                    self.sync_before_retry(&attempt)?;
                     continue;
                 }
                 result => result
@@ -92,6 +93,13 @@ impl Replica {
                     return result.map(|result| WriteResult { attempt_count, ..result });
                 }
             }
+        }
+    }
+
+    fn sync_before_retry(&self, attempt: &Attempt) -> Result<()> {
+        match attempt.options.keeps_snapshot {
+            true => self.engine.sync(&[], None, &mut Retry::new(&self.engine)).map(drop),
+            false => self.sync_before_write(&[]).map(drop),
         }
     }
 
