@@ -1,10 +1,10 @@
 # K670: a resumed import applies a queued write twice
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on release 0.4.0.
 
-**How it shows.** A volume is moved to another cluster, and the first `lazypage import` is killed. A device then commits a `script` write from
+**How it showed.** A volume is moved to another cluster, and the first `lazypage import` is killed. A device then commits a `script` write from
 before its first sync to the old cluster. The operator exports to the same path again and repeats the import, which resumes. A disk image of the
 replica from before its upload syncs with the new cluster, and the write is applied again: an amount of 5 becomes 10, and no error is reported.
 This happens with a marked export, and with `--restore`. Without the resume file, the write ends as `unknown` and the amount stays 5.
@@ -19,8 +19,8 @@ This happens with a marked export, and with `--restore`. Without the resume file
   counts as newer than the file.
 - By reading, `deleted_names` is also consulted only at that time.
 
-**Proposed fix.** Store the effective restore flag in the resume file, and start again if it differs. Set `restored_at_ms` to the time of the commit that
-publishes the import, and check `deleted_names` there. The second part changes what a command does, so it needs the cluster version. A client-only
-alternative is to resume a restore only if every staged chunk is unchanged.
+**Fix.** The commit that publishes an import stores its time. The resume file states whether the hidden volume is a restore, and an import that differs starts again.
 
-**Case.** `import_export/resumed_import_applies_write_twice`.
+**Cost.** An import that release 0.4.0 has begun is not resumed.
+
+**Test.** `import_export/resumed_import_applies_write_twice`.

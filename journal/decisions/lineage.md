@@ -7,7 +7,8 @@ its LSN. A recovery uses LSNs again, and a name can pass to another customer's v
 
 ## The decision
 
-Each volume stores two lists, which are empty unless it was recovered, was forked or has a reused name.
+Each volume stores two lists, which are empty unless it was recovered, was forked or has a reused name. An import or a fork also
+stores the time of the import and the volume that it has replaced, for repeated writes (K585, K587).
 
 - **Earlier histories.** Each has a volume id, the last shared LSN, and the time at which the name stopped meaning it. One function decides for
   read tokens and feed positions. A position with an id continues up to that id's last shared LSN. One without an id must be shared with every

@@ -191,7 +191,12 @@ fn parse_operation(endpoint: SqlEndpoint, body: &[u8], time_ms: u64) -> Result<O
         );
     };
     let requires_changed_rows = matches!(mode, Some(Mode::Script));
-    Ok(Operation::Execute(RemoteWrite { transaction_id, script, requires_changed_rows }))
+    Ok(Operation::Execute(RemoteWrite {
+        transaction_id,
+        script,
+        requires_changed_rows,
+        is_dated: false,
+    }))
 }
 
 #[derive(Clone, Default)]

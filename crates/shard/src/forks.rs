@@ -74,9 +74,10 @@ impl Shard {
         if flushed_lsn < parent.id.lsn {
             self.flush_intact_tails().await?;
         }
-        let NameClaim { fence: name_fence, is_reused, .. } = claim_name.await?;
-        let lineage =
+        let NameClaim { fence: name_fence, is_reused, retired_id, .. } = claim_name.await?;
+        let mut lineage =
             self.lock_state().get_volume(parent.volume_id)?.build_fork_lineage(parent.id.lsn);
+        lineage.replaced_id = retired_id;
         let lineage =
             self.complete_lineage(lineage, (name, is_reused), has_named_token.then_some(device));
         let (name, device) = (name.to_owned(), device.to_owned());

@@ -1,12 +1,18 @@
-//! A shard's checks of access tokens and positions against a volume's lineage. `state/lineage.rs` has the rules.
+//! A shard's checks of access tokens, positions and repeated writes against a volume's lineage. `state/lineage.rs` has the rules.
 
-use lazypage_core::{Digest, Result, VolumeId, wire::HistoryPosition};
+use lazypage_core::{
+    Digest, Outcome, Result, TransactionId, VolumeId,
+    wire::{HistoryPosition, WriteRef},
+};
 
 use crate::{
-    NameClaim, RetiredName, Shard,
+    ContentOrigin, NameClaim, RetiredName, Shard,
     command::Operation,
     state::{LINEAGE_CLUSTER_VERSION, Lineage},
 };
+
+/// The search for a repeated write follows a name through this many deleted volumes.
+const MAX_REPLACED_VOLUME_COUNT: usize = 16;
 
 impl Shard {
     /// Fails with `PermissionDenied` unless a token of `device` that names the volume, deleted or not, and
@@ -28,6 +34,49 @@ impl Shard {
     ) -> Result<bool> {
         let histories = self.lock_state().get_volume(volume_id)?.list_earlier_histories();
         Ok(position.is_in_history(volume_id, &histories))
+    }
+
+    /// Describes the import or fork that has given the volume its first snapshot.
+    pub fn get_content_origin(&self, volume_id: VolumeId) -> Result<ContentOrigin> {
+        let state = self.lock_state();
+        let volume = state.get_volume(volume_id)?;
+        let (imported_at_ms, is_restored) =
+            (volume.get_import_time_ms(), volume.restored_at_ms.is_some());
+        let forked_at_ms = volume.fork_origin.as_ref().map(|origin| origin.time_ms);
+        let is_replacement = is_restored || volume.lineage.replaced_id.is_some();
+        Ok(ContentOrigin {
+            imported_at_ms,
+            is_restored,
+            is_fork: forked_at_ms.is_some(),
+            replaced_at_ms: forked_at_ms.or(imported_at_ms).filter(|_| is_replacement),
+        })
+    }
+
+    /// Returns whether the write `id` has committed on a deleted volume of this shard that `volume_id` has
+    /// replaced, and may be in the first snapshot of `volume_id`.
+    pub async fn may_inherit_commit(&self, volume_id: VolumeId, id: TransactionId) -> Result<bool> {
+        let reference = WriteRef { id, created_lsn: None, is_supplied: true };
+        let mut later_id = volume_id;
+        for _ in 0..MAX_REPLACED_VOLUME_COUNT {
+            let replaced_id = {
+                let state = self.lock_state();
+                let replaced_id = state.get_stored_volume(later_id)?.lineage.replaced_id;
+                replaced_id.filter(|id| state.get_stored_volume(*id).is_ok())
+            };
+            let Some(replaced_id) = replaced_id else { break };
+            let record = self.find_outcome(replaced_id, reference).await?.record;
+            if let Some(record) =
+                record.filter(|it| matches!(it.outcome, Outcome::Committed { .. }))
+            {
+                let state = self.lock_state();
+                let replaced = state.get_stored_volume(replaced_id)?;
+                if state.get_volume(volume_id)?.may_contain_commit(replaced, &record) {
+                    return Ok(true);
+                }
+            }
+            later_id = replaced_id;
+        }
+        Ok(false)
     }
 
     /// Returns what the home shard of its name must record before the volume is deleted. There is nothing

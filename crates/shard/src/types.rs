@@ -33,6 +33,19 @@ pub struct NameClaim {
     pub retired_id: Option<VolumeId>,
 }
 
+/// When a volume has received content whose writes have no outcome records. Each time is a Unix time.
+#[derive(Clone, Copy, Debug)]
+pub struct ContentOrigin {
+    /// The time of its import, or of that of the volume that it was forked from.
+    pub imported_at_ms: Option<u64>,
+    /// Whether that file is known to continue an earlier volume.
+    pub is_restored: bool,
+    /// Whether it was forked.
+    pub is_fork: bool,
+    /// The time of its import or fork, if it is restored or another volume has had its name.
+    pub replaced_at_ms: Option<u64>,
+}
+
 /// One write. It is applied only if `base` and `base_outcome_count` are the volume's head.
 #[derive(Debug)]
 pub struct WriteProposal {

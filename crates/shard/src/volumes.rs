@@ -82,7 +82,9 @@ impl Shard {
     /// Like [`Self::create_volume`], with all arguments.
     pub async fn propose_creation(&self, request: CreateRequest<'_>) -> Result<()> {
         let CreateRequest { name, volume_id, page_size, is_importing, .. } = request;
-        let is_restore = is_importing && request.is_restore;
+        let retired_name = self.lock_state().header.find_retired_name(name).cloned();
+        let replaces_commits = retired_name.as_ref().is_some_and(|it| it.has_commit);
+        let is_restore = is_importing && (request.is_restore || replaces_commits);
         check_name(name)?;
         // A cluster that does not own its object storage gets no volume, and so takes no commit.
         let term = self.get_serving_term()?;
@@ -90,10 +92,14 @@ impl Shard {
             self.ensure_generation(term).await?;
         }
         let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
-        let mut lineage =
-            self.complete_lineage(Lineage::default(), (name, false), request.exempt_device);
+        let mut lineage = Lineage::default();
+        if is_importing {
+            lineage.imported_at_ms = Some(0);
+            lineage.replaced_id = retired_name.as_ref().map(|it| it.volume_id);
+        }
+        lineage = self.complete_lineage(lineage, (name, false), request.exempt_device);
         if is_restore && request.keeps_tokens {
-            lineage.inherit_tokens(self.lock_state().header.find_retired_name(name));
+            lineage.inherit_tokens(retired_name.as_ref());
         }
         let operation = Operation::CreateVolume {
             id: volume_id,

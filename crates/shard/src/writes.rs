@@ -149,11 +149,6 @@ impl Shard {
         Ok(self.get_outcome_retention().min(shortest))
     }
 
-    /// Returns the Unix time of the volume's import, if that has replaced an earlier volume.
-    pub fn get_restore_time_ms(&self, volume_id: VolumeId) -> Result<Option<u64>> {
-        Ok(self.lock_state().get_volume(volume_id)?.restored_at_ms)
-    }
-
     /// Returns how long the outcome records of new commits are kept.
     fn get_outcome_retention(&self) -> std::time::Duration {
         self.config.min_outcome_retention.max(self.config.lease_duration)

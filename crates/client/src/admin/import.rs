@@ -81,7 +81,6 @@ impl Admin {
 
         let (page_size, resume_file) =
             (plan.page_size, resume_path.and_then(ResumeFile::lock_file));
-        let previous_id = resume_file.as_ref().and_then(|file| file.read_volume_id(page_size));
         let mut import = Import {
             admin: self,
             path,
@@ -89,15 +88,21 @@ impl Admin {
             #[cfg(feature = "sql")]
             rebuilt_pages,
             name,
-            volume_id: previous_id.unwrap_or_default(),
+            volume_id: VolumeId::default(),
             resumed_chunks: None,
         };
-        if previous_id.is_some() {
+        let (keeps_tokens, is_restore) = (is_restore, is_restore || import.has_restore_marker()?);
+        if let Some(id) =
+            resume_file.as_ref().and_then(|it| it.read_volume_id(page_size, is_restore))
+        {
+            import.volume_id = id;
             import.resumed_chunks = import.list_staged_chunks()?;
         }
         if import.resumed_chunks.is_none() {
-            import.create_hidden_volume(page_size, is_restore)?;
-            resume_file.iter().for_each(|file| file.write_volume_id(import.volume_id, page_size));
+            import.create_hidden_volume(page_size, is_restore, keeps_tokens)?;
+            resume_file
+                .iter()
+                .for_each(|file| file.write_volume_id(import.volume_id, page_size, is_restore));
         }
         let staged = import.stage_chunks(&plan, on_progress).inspect_err(|error| {
             if !error.kind.is_transient() {
@@ -148,15 +153,16 @@ impl Import<'_> {
     fn create_hidden_volume(
         &mut self,
         page_size: PageSize,
-        is_declared_restore: bool,
+        is_restore: bool,
+        keeps_tokens: bool,
     ) -> Result<()> {
         self.volume_id = VolumeId(generate_id_bytes());
         let create = VolumeAdminOperation::Create {
             id: self.volume_id,
             page_size,
             is_importing: true,
-            is_restore: is_declared_restore || self.has_restore_marker()?,
-            keeps_tokens: is_declared_restore,
+            is_restore,
+            keeps_tokens,
         };
         let volume = reference_by_name(self.name);
         self.admin.send_operation(&volume, Operation::Admin(create), false).map(drop)

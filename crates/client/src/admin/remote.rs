@@ -1,7 +1,7 @@
 //! SQL that runs on the servers, without a replica or a lease.
 
 use lazypage_core::{
-    Outcome, Result, TransactionId, bail,
+    Error, ErrorKind, Outcome, Result, TransactionId, bail,
     script::{Rows, Script},
     wire::{Frame, Operation, QueryRows, RemoteWrite},
 };
@@ -63,10 +63,10 @@ impl Client {
             transaction_id: id,
             script: self.complete_remote_script(script),
             requires_changed_rows: options.mode == Some(WriteMode::Script),
+            is_dated: true,
         };
         let send_write = || {
-            let (frames, statistics) =
-                self.send_remote_operation(volume, Operation::Execute(write))?;
+            let (frames, statistics) = self.send_remote_write(volume, write)?;
             let outcome = find_frame(frames, "Outcome", |frame| match frame {
                 Frame::Outcome { outcome, .. } => Some(outcome),
                 _ => None,
@@ -85,10 +85,28 @@ impl Client {
                 ..WriteResult::create_queued(id, Some(lsn), statistics)
             })
         };
-        send_write().map_err(|error: lazypage_core::Error| match error.may_be_applied {
+        send_write().map_err(|error: Error| match error.may_be_applied {
             true => error.with_unknown_outcome(id),
             false => error.with_transaction_id(id),
         })
+    }
+
+    fn send_remote_write(
+        &self,
+        volume: &str,
+        write: RemoteWrite,
+    ) -> Result<(Vec<Frame>, Statistics)> {
+        match self.send_remote_operation(volume, Operation::Execute(write.clone())) {
+            Err(error) if error.kind == ErrorKind::VolumeRecreated && error.may_be_applied => {
+                Err(Error { kind: ErrorKind::OutcomeUnknown, ..error })
+            }
+            // That was the only attempt, so the replaced volume has had none. This clock may be behind.
+            Err(error) if error.kind == ErrorKind::VolumeRecreated => {
+                let write = RemoteWrite { is_dated: false, ..write };
+                self.send_remote_operation(volume, Operation::Execute(write))
+            }
+            result => result,
+        }
     }
 
     /// Adds this machine's time, a seed and its time zone.

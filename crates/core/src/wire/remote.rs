@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Exchange, Write, WriteBody, WriteRef};
 use crate::{
     Lsn, TransactionId,
+    format::Optional,
     script::{RowBasis, RowidSource, Script, ViewLsn},
 };
 
@@ -16,12 +17,16 @@ pub struct RemoteWrite {
     pub script: Box<Script>,
     /// As in `script` mode, an UPDATE or DELETE of no row is a conflict unless it is `optional`.
     pub requires_changed_rows: bool,
+    /// `script.time_ms` is the caller's time before its first attempt. If an import or a fork has replaced
+    /// the volume since, a write without a record gets the error `VolumeRecreated`.
+    #[serde(with = "Optional::<3>")]
+    pub is_dated: bool,
 }
 
 impl RemoteWrite {
-    /// Returns the exchange that decides this write, which has arrived at the snapshot `head_lsn`.
+    /// Returns the exchange that decides this write, which is in no snapshot up to `head_lsn` without a record.
     pub fn into_exchange(self, head_lsn: Lsn) -> Exchange {
-        let Self { transaction_id, mut script, requires_changed_rows } = self;
+        let Self { transaction_id, mut script, requires_changed_rows, .. } = self;
         let digest = script.compute_digest();
         for statement in &mut script.statements {
             statement.optional |= !requires_changed_rows && statement.bind.is_empty();

@@ -39,8 +39,9 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 /// The longest reservation of an administrator, who can also renew it.
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
-/// Applies [`bound_creation`]. A write from before the volume's restore is dated to LSN 0 too, since the
-/// imported file may contain it. So is one that [`WriteAge::may_be_repeated`].
+/// Applies [`bound_creation`], and dates a write to LSN 0 if an imported file may contain it. The signs of
+/// that are a time before the import, and [`WriteAge::may_be_repeated`]. A restore needs one, and
+/// another import both.
 pub(super) fn date_write(
     context: &Context<'_>,
     volume_id: VolumeId,
@@ -51,20 +52,24 @@ pub(super) fn date_write(
 ) -> Result<WriteRef> {
     let retention = context.shard.get_complete_outcome_age(volume_id)?;
     let now_ms = context.node.clock.read_time_ms();
-    if reference.created_lsn.is_none()
-        && let Some(restored_at_ms) = context.shard.get_restore_time_ms(volume_id)?
-    {
-        let clock_lead_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(now_ms));
-        // The device's clock was set back since then, so `queued_at_ms` proves nothing.
-        let is_future = queued_at_ms > now_ms.max(device_time_ms.unwrap_or(u64::MAX));
-        if may_be_repeated
-            || is_future
-            || queued_at_ms.saturating_sub(clock_lead_ms) < restored_at_ms
-        {
-            return Ok(WriteRef { created_lsn: Some(0), ..reference });
-        }
+    let bounded = bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention);
+    if reference.created_lsn.is_some() {
+        return Ok(bounded);
     }
-    Ok(bound_creation(reference, queued_at_ms, now_ms, device_time_ms, retention))
+    let origin = context.shard.get_content_origin(volume_id)?;
+    let Some(imported_at_ms) = origin.imported_at_ms else { return Ok(bounded) };
+    let clock_lead_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(now_ms));
+    // The device's clock was set back since then, so `queued_at_ms` proves nothing.
+    let is_future = queued_at_ms > now_ms.max(device_time_ms.unwrap_or(u64::MAX));
+    let may_be_earlier = is_future || queued_at_ms.saturating_sub(clock_lead_ms) < imported_at_ms;
+    let created_lsn = match origin.is_restored {
+        true if may_be_earlier || may_be_repeated => Some(0),
+        false if may_be_earlier && may_be_repeated => Some(0),
+        // An old write needs only the records after the import, which is LSN 1.
+        false if !origin.is_fork => bounded.created_lsn.map(|_| 1),
+        _ => bounded.created_lsn,
+    };
+    Ok(WriteRef { created_lsn, ..reference })
 }
 
 /// Applies [`bound_retry_creation`].

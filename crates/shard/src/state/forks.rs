@@ -25,7 +25,7 @@ pub(crate) struct ForkOrigin {
     ancestor_ids: Vec<VolumeId>,
     pub snapshot: SnapshotId,
     pub page_count: u32,
-    time_ms: u64,
+    pub time_ms: u64,
     device: String,
     transaction_id: TransactionId,
 }
@@ -82,6 +82,7 @@ impl ShardState {
         };
         // Such a write knows its volume only by name, and the fork may get that name.
         let first_undated_lsn = parent.first_undated_lsn.filter(|undated_lsn| *undated_lsn <= lsn);
+        let parent_restore_ms = lineage.imported_at_ms.and(parent.restored_at_ms);
         let snapshot = SnapshotInfo { volume_id: id, id: origin.snapshot, ..snapshot };
         let mut retention = Retention::starting_at(lsn, time.clock_ms);
         if lsn > 0 {
@@ -95,7 +96,7 @@ impl ShardState {
             manifest: parent.manifest.fork_at(lsn),
             retention,
             slots: RowidSlots::starting_at(select_first_slot(id)),
-            restored_at_ms: first_undated_lsn.and(Some(time.wall_ms)),
+            restored_at_ms: first_undated_lsn.and(Some(time.wall_ms)).or(parent_restore_ms),
             first_undated_lsn,
             fork_origin: Some(Box::new(origin)),
             lineage,

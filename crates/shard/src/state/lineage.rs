@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::{Digest, Lsn, Result, VolumeId, bail, wire::EarlierHistory};
+use lazypage_core::{Digest, Lsn, OutcomeRecord, Result, VolumeId, bail, wire::EarlierHistory};
 use serde::{Deserialize, Serialize};
 
 use super::{ShardHeader, Volume};
@@ -29,13 +29,18 @@ struct RefusedPeriod {
     exempt_device: Option<String>,
 }
 
-/// It is empty for a volume that is the first with its name, and was neither forked nor recovered.
+/// It is empty for a volume that is the first with its name, and was not imported, forked or recovered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     /// Oldest first.
     earlier_histories: Vec<EarlierHistory>,
     /// Oldest first.
     refused_periods: Vec<RefusedPeriod>,
+    /// The Unix time at which the import of this volume, or of the one that it was forked from, was
+    /// committed. The file may contain any earlier write. It is `Some(0)` during the import.
+    pub imported_at_ms: Option<u64>,
+    /// The volume that had the name before this import or fork.
+    pub replaced_id: Option<VolumeId>,
 }
 
 impl Lineage {
@@ -66,6 +71,8 @@ pub struct RetiredName {
     refused_periods: Vec<RefusedPeriod>,
     /// The Unix time of its home shard, which decides the order of eviction.
     time_ms: u64,
+    /// Whether it had a commit. An import to its name is then a restore.
+    pub(crate) has_commit: bool,
 }
 
 /// The retired names of a home shard, by their digests.
@@ -110,7 +117,8 @@ impl Volume {
     /// Returns the record with which the volume gives up its name.
     pub fn build_retired_name(&self) -> RetiredName {
         let refused_periods = self.lineage.refused_periods.clone();
-        RetiredName { volume_id: self.head.snapshot.volume_id, refused_periods, time_ms: 0 }
+        let (volume_id, has_commit) = (self.head.snapshot.volume_id, self.head.snapshot.id.lsn > 0);
+        RetiredName { volume_id, refused_periods, time_ms: 0, has_commit }
     }
 
     /// Returns whether the volume has the id `volume_id`, or had it before a recovery.
@@ -157,7 +165,27 @@ impl Volume {
             last_shared_lsn,
             end_time_ms: None,
         };
-        Lineage { earlier_histories: shared.map(convert).collect(), ..Lineage::default() }
+        Lineage {
+            earlier_histories: shared.map(convert).collect(),
+            imported_at_ms: self.get_import_time_ms(),
+            ..Lineage::default()
+        }
+    }
+
+    /// Returns the Unix time before which a write may be in an imported file, and so have no record.
+    pub fn get_import_time_ms(&self) -> Option<u64> {
+        self.lineage.imported_at_ms.max(self.restored_at_ms)
+    }
+
+    /// Returns whether the first snapshot of this import or fork may contain the commit `record` of `other`.
+    pub fn may_contain_commit(&self, other: &Volume, record: &OutcomeRecord) -> bool {
+        let is_shared = |history: &EarlierHistory| {
+            history.volume_id.is_some_and(|id| other.has_had_id(id))
+                && record.lsn <= history.last_shared_lsn
+        };
+        self.fork_origin.is_none()
+            || self.lineage.imported_at_ms >= Some(record.time_ms)
+            || self.lineage.earlier_histories.iter().any(is_shared)
     }
 
     /// Lists the earlier histories, also those that only the fields of release 0.4.0 show.

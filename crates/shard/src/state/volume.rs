@@ -98,10 +98,10 @@ impl Volume {
         self.deletion.as_ref().is_some_and(|deletion| deletion.undelete_id.is_none())
     }
 
-    /// Returns the LSN from which every outcome has a record. The writes in a restored file have none.
+    /// Returns the LSN from which every outcome has a record. The writes in an imported file have none.
     pub fn get_outcome_floor(&self) -> Lsn {
-        let is_restored = self.restored_at_ms.is_some() && !self.head.is_importing;
-        self.retention.get_record_floor().max(is_restored.into())
+        let is_imported = self.get_import_time_ms().is_some() && !self.head.is_importing;
+        self.retention.get_record_floor().max(is_imported.into())
     }
 
     /// Returns when the volume is purged, if it is importing or deleted.
@@ -431,7 +431,10 @@ impl Volume {
                     false => table.apply_commit(commit.id, commit.iter_indexes()),
                 }
             }
-            self.head.is_importing = false;
+            if std::mem::take(&mut self.head.is_importing) {
+                // A resumed import may have read a file that is newer than the hidden volume.
+                self.lineage.imported_at_ms = self.lineage.imported_at_ms.and(Some(time.wall_ms));
+            }
             self.import_deadline_ms = None;
             self.uploads.retain(|key, _| key.base_lsn >= commit.id.lsn);
         }

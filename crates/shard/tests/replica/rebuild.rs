@@ -190,6 +190,6 @@ async fn an_import_to_a_name_that_was_purged_before_a_rebuild_is_a_restore() {
     for (number, name, expected) in [(2, "volume-1", true), (3, "unused", false)] {
         let id = VolumeModel::new(number).id;
         shard.create_volume(name, id, get_page_size(), true).await.unwrap();
-        assert_eq!(shard.get_restore_time_ms(id).unwrap().is_some(), expected, "{name}");
+        assert_eq!(shard.get_content_origin(id).unwrap().is_restored, expected, "{name}");
     }
 }
