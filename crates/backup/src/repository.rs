@@ -179,6 +179,31 @@ impl Repository {
         Ok(self.read_base_and_state(entry).await?.1)
     }
 
+    /// Returns the newest intact state of the shard `shard_id`, unless that is in `point` or an earlier one.
+    pub async fn read_later_state(
+        &self,
+        point: &RestorePoint,
+        shard_id: u32,
+    ) -> Result<Option<Bytes>> {
+        let mut time_ms = u64::MAX;
+        while let Some(later) =
+            self.find_point(time_ms).await?.filter(|it| it.sequence > point.sequence)
+        {
+            match self.read_state(&later, shard_id).await {
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    // A running backup may have expired the point meanwhile.
+                    if self.list_points().await?.contains_point(&later) {
+                        tracing::warn!(%error, "using the volume names of an earlier restore point");
+                        let Some(earlier_ms) = later.created_at_ms.checked_sub(1) else { break };
+                        time_ms = earlier_ms;
+                    }
+                }
+                state => return state.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the names of the devices that were revoked at `point`.
     async fn read_revoked_devices(&self, point: &RestorePoint) -> Result<Vec<String>> {
         decode_value(&point.revocations, &self.read_blob(&point.revocations).await?)

@@ -129,6 +129,28 @@ pub async fn retire_name(node: &Node, shard: &Shard, name: &str, id: VolumeId) -
     call_shard(node, find_home_shard(node, name), request).await.map(drop)
 }
 
+/// Returns whether another volume has taken `name` since the volume `id` of `shard` was deleted.
+pub async fn has_later_namesake(
+    node: &Node,
+    shard: &Shard,
+    name: &str,
+    id: VolumeId,
+) -> Result<bool> {
+    // A namesake retires the name before it gives it up, so one of these requests finds it.
+    if let Some(holder) = read_delegation(node, name).await?.holder {
+        let request = NameRequest::ListForkNames(vec![name.to_owned()]);
+        let fork_names = call_shard(node, holder, request).await?.fork_names;
+        if fork_names.get(name).copied().flatten().is_some_and(|fork_id| fork_id != id) {
+            return Ok(true);
+        }
+    }
+    let request = NameRequest::ReadDelegation(name.to_owned());
+    let name_use = call_shard(node, find_home_shard(node, name), request).await?.name_use;
+    let is_last_holder = shard.has_volume_had_id(id, name_use.retired_id.unwrap_or(id))?;
+    // A concurrent undelete makes this volume the holder.
+    Ok(!is_last_holder || name_use.is_held && shard.get_deletion_time_ms(id)?.is_some())
+}
+
 /// On the leader of the home shard, takes `name` from its holder and gives it to `holder`.
 async fn delegate_name(node: &Node, home: &Shard, name: &str, holder: Option<u32>) -> Result<()> {
     let mut delegation = home.get_delegation(name);

@@ -5,6 +5,7 @@
 //! object: if a sweep comes first, the backup captures again.
 
 mod limiter;
+mod namesakes;
 mod restore;
 
 use std::{collections::BTreeSet, ops::Range};
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use lazypage_core::{Digest, Result, VolumeId, bail, error, format::encode_value};
 use lazypage_layers::{LayerError, ObjectId, StoredObject};
 pub use limiter::CopyLimiter;
+pub use namesakes::NewestPoint;
 
 use crate::{Shard, checkpoint::Checkpoint, state::Volume};
 

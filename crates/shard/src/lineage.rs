@@ -26,6 +26,17 @@ impl Shard {
         self.lock_state().get_stored_volume(volume_id)?.check_token(device, issue_time_ms)
     }
 
+    /// Returns the Unix time of the volume's deletion, if it is deleted.
+    pub fn get_deletion_time_ms(&self, volume_id: VolumeId) -> Result<Option<u64>> {
+        let state = self.lock_state();
+        Ok(state.get_stored_volume(volume_id)?.deletion.as_ref().map(|it| it.time.wall_ms))
+    }
+
+    /// Returns whether the volume, deleted or not, has the id `other_id` or had it before a recovery.
+    pub fn has_volume_had_id(&self, volume_id: VolumeId, other_id: VolumeId) -> Result<bool> {
+        Ok(self.lock_state().get_stored_volume(volume_id)?.has_had_id(other_id))
+    }
+
     /// Returns whether `position` is provably in the history of the volume `volume_id`.
     pub fn includes_position(
         &self,
@@ -96,9 +107,11 @@ impl Shard {
 
     /// On the home shard of `name`, returns a claim without a fence, with the earlier uses of the name.
     pub fn describe_name_use(&self, name: &str) -> NameClaim {
-        let header = &self.lock_state().header;
+        let state = self.lock_state();
+        let header = &state.header;
         NameClaim {
             fence: None,
+            is_held: state.has_named_volume(name),
             is_reused: header.has_retired_name(name),
             retired_id: header.find_retired_name(name).map(|retired_name| retired_name.volume_id),
         }

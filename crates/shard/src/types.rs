@@ -31,6 +31,8 @@ pub struct NameClaim {
     pub is_reused: bool,
     /// The last such volume, unless the cluster version was too low to record it.
     pub retired_id: Option<VolumeId>,
+    /// A volume of the home shard has the name now.
+    pub is_held: bool,
 }
 
 /// When a volume has received content whose writes have no outcome records. Each time is a Unix time.

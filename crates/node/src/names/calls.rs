@@ -25,7 +25,7 @@ const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A request to the leader of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NameRequest {
-    /// To the home shard. Replies `delegation`.
+    /// To the home shard. Replies `delegation` and `name_use`.
     ReadDelegation(String),
     /// To the home shard. Fails with `VolumeExists` if a volume of another shard has the name.
     /// Replies `name_use`.
@@ -113,7 +113,10 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
     shard.read_barrier().await?;
     let mut reply = NameReply::default();
     match request {
-        NameRequest::ReadDelegation(name) => reply.delegation = shard.get_delegation(&name),
+        NameRequest::ReadDelegation(name) => {
+            reply.delegation = shard.get_delegation(&name);
+            reply.name_use = shard.describe_name_use(&name);
+        }
         NameRequest::Delegate { name, holder } => {
             delegate_name(node, shard, &name, Some(holder)).await?;
             reply.name_use = shard.describe_name_use(&name);

@@ -13,7 +13,7 @@ use super::{
     feed::{send_commits, send_new_commits},
     write::{Intent, Writer},
 };
-use crate::names::{claim_name, list_deleted_volumes, retire_name};
+use crate::names::{claim_name, has_later_namesake, list_deleted_volumes, retire_name};
 
 /// Commits in one reply to `Log`.
 const MAX_LOG_LENGTH: u32 = 10_000;
@@ -162,8 +162,23 @@ fn require_id(volume: &VolumeRef) -> Result<VolumeId> {
 async fn find_stored_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<Option<VolumeId>> {
     let id = require_id(volume)?;
     context.shard.read_barrier().await?;
-    let is_stored = context.shard.has_stored_volume(id, &volume.name);
-    is_stored.then(|| context.check_token(id)).transpose()
+    let Context { node, shard, claims, .. } = *context;
+    if !shard.has_stored_volume(id, &volume.name) {
+        return Ok(None);
+    }
+    // A deleted volume records its namesakes only when it is undeleted.
+    if !claims.includes_all_volumes()
+        && let Some(deleted_at_ms) = shard.get_deletion_time_ms(id)?
+        && claims.get_latest_issue_time_ms() >= Some(deleted_at_ms)
+        && Box::pin(has_later_namesake(node, shard, &volume.name, id)).await?
+    {
+        bail!(
+            PermissionDenied,
+            "the token may be for a later volume that was named {:?}",
+            volume.name
+        );
+    }
+    context.check_token(id).map(Some)
 }
 
 /// Succeeds also if the volume is already deleted, since a request may be delivered twice.

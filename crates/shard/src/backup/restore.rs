@@ -13,8 +13,10 @@ use std::{
 use futures::{StreamExt, stream};
 use lazypage_core::{Digest, Result, UploadPriority, bail, error, wire::RestoreStage};
 use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
+use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
+use super::namesakes::{NewestPoint, add_later_namesakes};
 use crate::{
     CopyLimiter, Shard,
     background::list_layer_objects,
@@ -23,7 +25,7 @@ use crate::{
     naming::compose_epoch,
     ownership::check_shard_count,
     shard::convert_to_millis,
-    state::Generation,
+    state::{Generation, LINEAGE_CLUSTER_VERSION},
 };
 
 /// Two clusters that restore one backup get the same generation, and so the same object names, with at
@@ -58,7 +60,7 @@ impl Shard {
 
     /// On the leader, makes the volumes of the captured `state` the source of the next rebuild. A
     /// repeated call has no further effect, and one with another state fails.
-    pub async fn stage_restore(&self, state: &[u8]) -> Result<()> {
+    pub async fn stage_restore(&self, state: &[u8], newest: &impl NewestPoint) -> Result<()> {
         self.check_restorable().await?;
         let term = self.get_serving_term()?;
         let own = self.ensure_generation(term).await?;
@@ -77,6 +79,9 @@ impl Shard {
         let current = self.ensure_generation(term).await?.current - 1;
         checkpoint.header.generation =
             Some(Generation { current, oldest_owned: 0, id_nonce: None, ..source });
+        if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
+            add_later_namesakes(&mut checkpoint, self.id, newest).await?;
+        }
         let lease_ms = convert_to_millis(self.config.lease_duration);
         let lease_deadline_ms = checkpoint.header.time.clock_ms.saturating_add(lease_ms);
         for volume in &mut checkpoint.volumes {
@@ -84,6 +89,10 @@ impl Shard {
         }
         self.confirm_storage_writer().await?;
         let id = CheckpointId { shard: self.id, epoch: compose_epoch(current, 0), sequence: 0 };
+        // The backup may have got another newest point since an earlier call.
+        if self.object_store.head(&id.to_path()).await.is_ok() {
+            return Ok(());
+        }
         let pending_puts = &self.group.get_state_machine().pending_puts;
         checkpoint.write_object(&*self.object_store, id, pending_puts).await.map(drop)
     }

@@ -49,6 +49,15 @@ impl Lineage {
         self.earlier_histories.retain(|history| history.volume_id.is_some());
         self.earlier_histories
             .push(EarlierHistory { end_time_ms: Some(end_ms), ..EarlierHistory::default() });
+        self.add_refused_period(start_ms, end_ms, exempt_device);
+    }
+
+    /// Refuses the tokens from `start_ms` until the next [`Volume::record_recovery`].
+    pub fn refuse_tokens_until_recovery(&mut self, start_ms: u64) {
+        self.add_refused_period(start_ms, u64::MAX, None);
+    }
+
+    fn add_refused_period(&mut self, start_ms: u64, end_ms: u64, exempt_device: Option<&str>) {
         let (periods, exempt_device) = (&mut self.refused_periods, exempt_device.map(Into::into));
         periods.push(RefusedPeriod { start_ms, end_ms, exempt_device });
         if periods.len() > MAX_REFUSED_PERIOD_COUNT {
@@ -65,7 +74,7 @@ impl Lineage {
 }
 
 /// The last volume that has given up a name.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RetiredName {
     pub(crate) volume_id: VolumeId,
     refused_periods: Vec<RefusedPeriod>,
@@ -89,7 +98,7 @@ impl ShardHeader {
             || self.deleted_names.contains_id(&Digest::hash_bytes(name.as_bytes()))
     }
 
-    pub(super) fn retire_name(&mut self, digest: Digest, retired_name: RetiredName) {
+    pub(crate) fn retire_name(&mut self, digest: Digest, retired_name: RetiredName) {
         self.retired_names
             .insert(digest, RetiredName { time_ms: self.time.wall_ms, ..retired_name });
         self.evict_retired_names();
@@ -147,6 +156,9 @@ impl Volume {
 
     /// Records that a recovery at the Unix time `time_ms` continues from the head, with a new id.
     pub(super) fn record_recovery(&mut self, time_ms: u64) {
+        let open_periods =
+            self.lineage.refused_periods.iter_mut().filter(|it| it.end_ms == u64::MAX);
+        open_periods.for_each(|period| period.end_ms = time_ms);
         let head = self.head.snapshot;
         self.lineage.earlier_histories.push(EarlierHistory {
             volume_id: Some(head.volume_id),

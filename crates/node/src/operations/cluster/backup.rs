@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lazypage_backup::{Repository, SourceRecord};
+use lazypage_backup::{Repository, RestorePoint, SourceRecord};
 use lazypage_core::{
     Digest, Result, bail, error,
     wire::{AdminReply, BackupOperation, ClusterIdentity, Frame},
 };
 use lazypage_layers::StoredObject;
-use lazypage_transport::server::FrameSink;
+use lazypage_shard::NewestPoint;
+use lazypage_transport::{find_shard_id, server::FrameSink};
 use serde_json::json;
 
 use super::{get_ownership, send_json, send_to_all_shards};
@@ -101,7 +102,9 @@ pub async fn run_backup_part(context: &Context<'_>, operation: &BackupOperation)
             let Some(hold) = repository.read_hold(hold_id).await? else {
                 bail!(InvalidArgument, "{} finds another backup at that location", node.name);
             };
-            shard.stage_restore(&repository.read_state(&hold.point, shard.get_id()).await?).await
+            let state = repository.read_state(&hold.point, shard.get_id()).await?;
+            Box::pin(shard.stage_restore(&state, &LaterPoints { repository, restored: hold.point }))
+                .await
         }
         BackupOperation::CountUncopiedBytes => {
             send_json(sink, json!(shard.count_uncopied_bytes().await?)).await
@@ -114,6 +117,22 @@ pub async fn run_backup_part(context: &Context<'_>, operation: &BackupOperation)
                 shard.get_id()
             ),
         },
+    }
+}
+
+/// The restore points after `restored`.
+struct LaterPoints {
+    repository: Repository,
+    restored: RestorePoint,
+}
+
+impl NewestPoint for LaterPoints {
+    async fn read_state(&self, shard_id: u32) -> Result<Option<Bytes>> {
+        self.repository.read_later_state(&self.restored, shard_id).await
+    }
+
+    fn find_home_shard(&self, name: &str) -> u32 {
+        find_shard_id(name, self.restored.cluster.shard_count)
     }
 }
 
