@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use lazypage_core::{Digest, Result, UploadPriority, error};
 use lazypage_layers::{FallbackStorage, LayerError, StoredObject, create_object};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -42,8 +42,10 @@ pub struct RestoreSource {
     known: Mutex<Option<(Bytes, Repository)>>,
 }
 
+const RECORD_PREFIX: &str = "restore-sources";
+
 fn get_record_path(number: usize) -> Path {
-    format!("restore-sources/{number:08x}").into()
+    format!("{RECORD_PREFIX}/{number:08x}").into()
 }
 
 fn convert_error(error: lazypage_core::Error) -> LayerError {
@@ -87,8 +89,11 @@ impl RestoreSource {
 
     /// Deletes the location and its credentials.
     pub async fn delete_location(&self) -> Result<()> {
-        for number in (0..self.read_records().await?.len()).rev() {
-            accept_absence(self.own_store.delete(&get_record_path(number)).await)?;
+        // `read_records` would take a failed read for the end of the records.
+        let listing = self.own_store.list(Some(&RECORD_PREFIX.into())).map_ok(|it| it.location);
+        let paths: BTreeSet<Path> = listing.try_collect().await.map_err(convert_storage_error)?;
+        for path in paths.iter().rev() {
+            accept_absence(self.own_store.delete(path).await)?;
         }
         Ok(())
     }
