@@ -86,6 +86,13 @@ impl Transaction {
         if self.deny_writes && prepared.is_write {
             bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
         }
+        // A transaction without a writing statement discards its changed pages.
+        if !self.is_write && !prepared.is_write && accesses.called_functions.contains("optimize") {
+            bail!(
+                Unsupported,
+                "a query cannot call optimize(), which writes; run INSERT INTO t(t) VALUES ('optimize')"
+            );
+        }
         let writes_statistics =
             || accesses.written_tables.iter().any(|it| it.starts_with("sqlite_stat"));
         if self.deny_ddl && (accesses.changes_schema || writes_statistics()) {
