@@ -181,6 +181,14 @@ impl Shell<'_> {
             Command::Dot(line) => return self.run_dot_command(line),
             Command::Statement(sql) => self.connection.execute(sql, Parameters::default())?,
         };
+        if result.rows.is_truncated && result.commit.is_none() {
+            self.connection.rollback();
+            let message = "a transaction that runs at its COMMIT has no RETURNING rows before that, \
+                           and is rolled back; run the statement outside BEGIN, or use --mode checked";
+            return Err(
+                lazypage_core::Error::new(lazypage_core::ErrorKind::Unsupported, message).into()
+            );
+        }
         Ok(format_rows(&result.rows) + &result.commit.as_ref().map_or(String::new(), format_status))
     }
 
