@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lazypage_api::{Caller, format_error, run_remote_call};
+use lazypage_api::{Caller, format_error, parse_json, run_remote_call};
 use lazypage_client::{Result, TokenRefresher};
 use lazypage_core::error;
 use napi::Status;
@@ -32,6 +32,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The package limits the calls of each replica to about 100.
 const MAX_THREAD_COUNT: usize = 32_768;
 
+/// V8's limit on a string. A longer message would end the process.
+const MAX_MESSAGE_BYTES: usize = (1 << 29) - 24;
+
 /// The id of a call, the type of the message, and its JSON text.
 type Message = FnArgs<(u32, &'static str, String)>;
 /// It does not keep the event loop alive. A call has at most two messages.
@@ -44,6 +47,25 @@ fn get_thread_pool() -> napi::Result<&'static Runtime> {
         builder.max_blocking_threads(MAX_THREAD_COUNT).thread_name("lazypage-call").build()
     });
     pool.as_ref().map_err(|cause| napi::Error::from_reason(format!("no thread pool: {cause}")))
+}
+
+/// Replaces a `reply` to `request` that is too long for a JavaScript string by an error.
+fn limit_reply(reply: Result<String, String>, request: &str) -> Result<String, String> {
+    #[derive(serde::Deserialize)]
+    struct Request {
+        method: String,
+    }
+    let (Ok(text) | Err(text)) = &reply;
+    if text.len() <= MAX_MESSAGE_BYTES {
+        return reply;
+    }
+    let error = error!(
+        LimitExceeded,
+        "the result has {} bytes as JSON, above the limit of {MAX_MESSAGE_BYTES}",
+        text.len()
+    );
+    let is_query = parse_json::<Request>(request).is_ok_and(|it| it.method == "query");
+    Err(format_error(error.with_possible_effect(!is_query)))
 }
 
 struct Shared {
@@ -118,7 +140,9 @@ impl NativeVolume {
     pub fn start_call(&self, call_id: u32, request: String) -> napi::Result<()> {
         self.spawn_call(call_id, move |call| {
             let volume = call.shared.get_volume().map_err(format_error)?;
-            volume.get_replica().map_err(format_error)?.dispatcher.run_call(&request, call)
+            let reply =
+                volume.get_replica().map_err(format_error)?.dispatcher.run_call(&request, call);
+            limit_reply(reply, &request)
         })
     }
 
