@@ -1,6 +1,6 @@
 # K763: a tab rejects a refreshed default token, and its write can no longer be uploaded
 
-Status: open
+Status: fixed (a renewal must state that it is one; an ambiguous token gets an error)
 
 **Found by** an independent test of the fix of K567. It is a regression against release 0.4.0.
 
@@ -13,7 +13,9 @@ For another device name it has no remedy, and without a handle the application c
 
 **Cause.** `SharedState.setValues` in `js/shared-state.js` refuses another device name, and `claimOutbox` in `js/outbox-principal.js` another principal. `token create` chooses a random name.
 
-**Proposed fix.** Treat a generated device name as no identity, or make `token create` require or warn about `--device`. Give `openReplica` an explicit option to adopt or discard
-another principal's writes. Add the upgrade step.
+**Fix.** `token create --renew OLD_TOKEN` keeps the name. Both errors name that flag and `--device`, and `ReplicaLocked` has the earlier name and rights, so the earlier
+token is not needed. [K762](bug-k762-renewed-token-strands-queued-write.md) shows why a second generated name cannot count as a renewal.
 
-**Case.** `browser/k763_refreshed_default_token_is_dropped`.
+**Cost.** A backend that runs `token create` for each renewal must add one of the two flags.
+
+**Test.** `browser/k763_refreshed_default_token_is_dropped`.

@@ -4,6 +4,7 @@
 
 import { formatError } from "./encoding.js";
 import { flushFile, getFileLength, readFile, writeFile } from "./host.js";
+import { RENEWAL_ADVICE } from "./shared-state.js";
 
 /** The principal is the first line of this file. The file is empty in a replica of release 0.4.0 or earlier, which its next user adopts. */
 export const OUTBOX_PRINCIPAL_NAME = "outbox-principal";
@@ -22,5 +23,5 @@ export function claimOutbox(state, hasWrites) {
 
 /** Returns the JSON text of the error for a tab whose token has `principal`. */
 export function describeOtherUser(principal, cause) {
-  return formatError("ReplicaLocked", `the token states ${principal}, but the replica ${cause}; pass another \`name\` for each user`);
+  return formatError("ReplicaLocked", `the token states ${principal}, but the replica ${cause}; pass another \`name\` for each user. ${RENEWAL_ADVICE}`);
 }

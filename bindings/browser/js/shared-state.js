@@ -6,6 +6,8 @@
 
 import { LazypageError } from "./encoding.js";
 
+export const RENEWAL_ADVICE = "A renewed token must keep its device name: use `token create --renew OLD_TOKEN` or `--device NAME`";
+
 /** Returns the device and the rights that `token` states, as JSON text, or `undefined` if it is no JWT. Only the servers verify it. */
 function parsePrincipal(token) {
   try {
@@ -47,7 +49,7 @@ export class SharedState {
     const principal = parsePrincipal(values.token);
     const [device, previousDevice] = [principal, this.principals[0]].map((text) => text && JSON.parse(text).device);
     if (principal && this.principals.length > 0 && device !== previousDevice) {
-      const message = `the token names the device ${device}, but the replica was opened for ${previousDevice}; close it, and open it with that token`;
+      const message = `the token names the device ${device}, but the replica was opened for ${previousDevice}; close it, and open it with that token. ${RENEWAL_ADVICE}`;
       throw new LazypageError({ error: "InvalidArgument", message });
     }
     this.#addPrincipals([principal]);

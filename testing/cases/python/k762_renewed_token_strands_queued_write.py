@@ -1,58 +1,68 @@
-"""Input: a SQLAlchemy program with one `replica` directory commits a write offline. It starts again online with a
-renewed token. Both tokens come from `token create` with the same flags and no `--device`. The control names a device.
-Expected (C1, PY11): as in release 0.4.0, the write is uploaded. If the token may not do that, an error or a warning
-of the logger `lazypage` says that the directory has a write which nobody uploads.
+"""Input: a SQLAlchemy program with one `replica` directory commits a write offline. It starts again online with a second
+token, from `token create` with the same flags. That token has the same `--device`, has `--renew`, or has neither.
+Expected (C1, PY11): the write is uploaded. With neither flag, the token may be another user's. The connection then fails
+and names the remedies, the write is not uploaded, and a token with the name in that error uploads it.
 Fault: the connection silently opens the empty slot `process-1`. The write vanishes from its reads, its outbox is
 empty, and nothing is logged.
 """
 
-import logging.handlers
-import time
+import re
 
 import sqlalchemy
 
-from support import Cluster, check_result, exit_with_status, get_json
+from support import Cluster, check_result, exit_with_status, get_json, wait_until
 
 QUERY = "SELECT status FROM job"
-SWEEP_WAIT_S = 7
 
 cluster = Cluster()
-log_handler = logging.handlers.BufferingHandler(1000)
-logging.getLogger("lazypage").addHandler(log_handler)
 
 
-def create_engine(url, token):
-    return sqlalchemy.create_engine(url, connect_args={"token": token})
+def create_token(volume: str, *flags: str) -> str:
+    return get_json("token", "create", "--volume", volume, "--access", "write", *flags)["token"]
 
 
-def run_statement(engine, sql):
-    with engine.begin() as connection:
-        result = connection.exec_driver_sql(sql)
-        return result.all() if result.returns_rows else None
-
-
-for name, device_flags in [("control: --device", ["--device", "tablet"]), ("default tokens", [])]:
-    volume = cluster.create_volume("CREATE TABLE job(status); INSERT INTO job VALUES ('open')")
-    url = f"sqlite+lazypage:///{volume}?replica={cluster.create_path()}"
-    flags = ["--volume", volume, "--access", "write", *device_flags]
-    first_token, renewed_token = (get_json("token", "create", *flags)["token"] for _ in range(2))
-    for options, sql in [("", QUERY), ("&offline=true", "UPDATE job SET status = 'done'")]:
-        engine = create_engine(url + options, first_token)
-        run_statement(engine, sql)
+def run_statement(url: str, token: str, sql: str) -> list | str | None:
+    """Returns the rows, or the message of the error."""
+    engine = sqlalchemy.create_engine(url, connect_args={"token": token})
+    try:
+        with engine.begin() as connection:
+            result = connection.exec_driver_sql(sql)
+            return result.all() if result.returns_rows else None
+    except sqlalchemy.exc.DBAPIError as error:
+        return str(error.orig)
+    finally:
         engine.dispose()
 
-    log_handler.buffer.clear()
-    engine = create_engine(url, renewed_token)
-    try:
-        run_statement(engine, QUERY)
-        time.sleep(SWEEP_WAIT_S)
-        seen_rows, is_reported = run_statement(engine, QUERY), bool(log_handler.buffer)
-    except sqlalchemy.exc.DBAPIError as error:
-        seen_rows, is_reported = error.orig, True
-    committed_rows = cluster.read_committed_rows(volume, QUERY)
-    check_result(
-        name,
-        committed_rows == [("done",)] or is_reported,
-        f"read {seen_rows}, committed {committed_rows}, reported {is_reported}",
-    )
+
+def queue_write(*flags: str) -> tuple[str, str, str]:
+    """Returns the volume, the URL and the token."""
+    volume = cluster.create_volume("CREATE TABLE job(status); INSERT INTO job VALUES ('open')")
+    url = f"sqlite+lazypage:///{volume}?replica={cluster.create_path()}"
+    token = create_token(volume, *flags)
+    assert run_statement(url, token, QUERY) == [("open",)]
+    assert run_statement(f"{url}&offline=true", token, "UPDATE job SET status = 'done'") is None
+    return volume, url, token
+
+
+def check_upload(name: str, volume: str, url: str, *flags: str) -> None:
+    rows = run_statement(url, create_token(volume, *flags), QUERY)
+    is_committed = wait_until(lambda: cluster.read_committed_rows(volume, QUERY) == [("done",)])
+    check_result(name, rows == [("done",)] and is_committed, f"read {rows}, {is_committed=}")
+
+
+volume, url, _ = queue_write("--device", "tablet")
+check_upload("control: --device", volume, url, "--device", "tablet")
+volume, url, token = queue_write()
+check_upload("--renew", volume, url, "--renew", token)
+rows = run_statement(url, create_token(volume), QUERY)
+check_result("another generated name, after the upload", rows == [("done",)], rows)
+
+volume, url, _ = queue_write()
+message = str(run_statement(url, create_token(volume), QUERY))
+remedy = re.search(r"--renew.*--device (device-[\w-]+)", message)
+check_result("another generated name gets an error", remedy, message)
+rows = run_statement(url, create_token(volume, "--device", "other-user"), QUERY)
+check_result("a named user neither sees nor uploads the write", rows == [("open",)], rows)
+if remedy:
+    check_upload("the name in that error", volume, url, "--device", remedy[1])
 exit_with_status()

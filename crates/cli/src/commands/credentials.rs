@@ -31,6 +31,9 @@ pub enum TokenCommand {
         /// The name recorded in the device's commits and leases [default: a random name]
         #[arg(long, value_name = "ID")]
         device: Option<String>,
+        /// Use the device name of this earlier token, so that its queued writes are still uploaded. It may have expired
+        #[arg(long, value_name = "TOKEN", conflicts_with = "device", value_parser = parse_device_of_token)]
+        renew: Option<String>,
         /// How long the token is valid
         #[arg(long, value_name = "DURATION", default_value = "90d", value_parser = humantime::parse_duration)]
         expires: Duration,
@@ -123,6 +126,7 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
         volumes,
         access,
         device,
+        renew,
         expires,
         issuer_key,
         write_config,
@@ -134,7 +138,9 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
         Some(path) => TokenIssuer::load_file(&path)?,
         None => load_admin_issuer(global)?,
     };
-    let device = device.unwrap_or_else(|| format!("device-{}", TransactionId(rand::random())));
+    // A replica pool recognizes a generated name by this format.
+    let device =
+        device.or(renew).unwrap_or_else(|| format!("device-{}", TransactionId(rand::random())));
     let token = issuer.issue_token(&Claims {
         tables: tables.into_permissions().map(Into::into),
         audiences: audience.into_iter().collect(),
@@ -212,6 +218,10 @@ pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Re
             )
         }
     })
+}
+
+fn parse_device_of_token(text: &str) -> Result<String, &'static str> {
+    token::read_unverified_device(text.trim()).ok_or("it is not a token")
 }
 
 fn parse_access(text: &str) -> Result<Access, String> {

@@ -72,7 +72,8 @@ impl Entry {
         self.pool.add_open_entry(self);
         let result = match closed {
             Some(closed) => self.reopen_slot(closed),
-            None => self.open_free_slot(None).and_then(|open| {
+            None => self.check_generated_names().and_then(|()| {
+                let open = self.open_free_slot(None)?;
                 self.record_owner(&open)?;
                 Ok((open, Ok(())))
             }),
@@ -91,6 +92,36 @@ impl Entry {
         let replica =
             self.client.open_replica_in(&self.volume, store.clone(), self.options.clone())?;
         Ok(OpenSlot { replica, directory: directory.to_owned(), store, token_observer: None })
+    }
+
+    /// Fails if the token has a generated device name, and a closed slot has queued writes of another
+    /// generated name. They may be this application's own, which a separate slot would hide from it.
+    fn check_generated_names(&self) -> Result<()> {
+        let own = Owner::from_client(&self.client, &self.volume);
+        if !self.location.is_shared() || !own.has_generated_name() {
+            return Ok(());
+        }
+        let is_ambiguous = |owner: &Owner| owner.has_generated_name() && owner.device != own.device;
+        let read_owner = |slot: &Path| Owner::read_file(slot).ok().flatten().filter(is_ambiguous);
+        let directory = self.location.get_directory(&self.volume);
+        // An offline connection opens `directory` as an exclusive one, and so does not mark it.
+        for slot in slots::list_marked_slots(&directory).into_iter().chain([directory]) {
+            // The lock of an open replica keeps the owner current.
+            if read_owner(&slot).is_some()
+                && let Ok(open) = self.open_slot(&slot, None)
+                && slots::has_undecided_write(&open.replica)
+                && let Some(Owner { device: Some(device), .. }) = read_owner(&slot)
+            {
+                bail!(
+                    ReplicaLocked,
+                    "replica {slot:?} has queued writes of {device}, and the token has another generated \
+                     device name. To upload them, use a token from `token create --renew OLD_TOKEN` or \
+                     `--device {device}`, with the same rights. Another user needs a token with its own \
+                     `--device`"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Opens the first candidate that no process has open, and that has no write of another owner.

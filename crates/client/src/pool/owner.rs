@@ -7,7 +7,7 @@
 use std::{fs, io::Write as _, path::Path};
 
 use atomic_write_file::AtomicWriteFile;
-use lazypage_core::{Access, Result, TablePermissions, error};
+use lazypage_core::{Access, Result, TablePermissions, TransactionId, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, file_store::OWNER_NAME};
@@ -52,6 +52,13 @@ impl Owner {
                 other.device == self.device && other.access >= self.access.min(Some(Access::Write))
             }
         }
+    }
+
+    /// Returns whether `token create` has chosen the device name. Such a name does not tell a renewed
+    /// token from that of another user.
+    pub fn has_generated_name(&self) -> bool {
+        let suffix = self.device.as_deref().and_then(|name| name.strip_prefix("device-"));
+        suffix.is_some_and(|suffix| suffix.parse::<TransactionId>().is_ok())
     }
 
     /// Returns a text that is equal for tokens with equal rights.

@@ -43,7 +43,7 @@ impl Pool {
         let message = format!(
             "replica {slot:?} has {} queued write(s) of {owner}, which a token with another device \
              name or other rights neither reads nor uploads. Unless that device is revoked, connect \
-             with a token that has its name (`token create --device`) and its rights, or run \
+             with a token that has its name (`token create --renew` or `--device`) and its rights, or run \
              `lazypage sync {volume} --replica {slot:?}`",
             ids.len()
         );
