@@ -94,6 +94,15 @@ static void lazypage_code_report(Vdbe *v, const SrcItem *pItem, int rowidRegiste
   sqlite3VdbeAppendP4(v, pItem->pSTab, P4_TABLE);
 }
 
+/* Reports all rowids of the table of `pSelect`, which OP_Count has counted into `countRegister`. */
+static void lazypage_code_counted_rows(Parse *pParse, const Select *pSelect, int countRegister){
+  const SrcItem *pItem = &pSelect->pSrc->a[0];
+  if( !pParse->lazypageIsQuery || (pSelect->selFlags & SF_LazypageFilter) ) return;
+  if( !lazypage_is_source_table(pParse->db, pItem) ) return;
+  lazypage_code_report(pParse->pVdbe, pItem, countRegister);
+  sqlite3VdbeChangeP2(pParse->pVdbe, sqlite3VdbeCurrentAddr(pParse->pVdbe)-1, LAZYPAGE_SOURCE_IS_COUNT);
+}
+
 /* Starts the body of the loop `pWInfo` of `pSelect`. `pSort` is 0 if that loop feeds an aggregate. */
 static void lazypage_code_source_rows(WhereInfo *pWInfo, Select *pSelect, SortCtx *pSort,
                                       const SelectDest *pDest){

@@ -12,6 +12,10 @@ const MAX_SOURCE_RANGE_COUNT: usize = 1024;
 /// A table's ranges are sorted and merged when it has this many.
 const MAX_BUFFERED_RANGE_COUNT: usize = 2 * MAX_SOURCE_RANGE_COUNT;
 
+/// The flags of a report, as in `patches/source_rows.patch`.
+const IS_VIRTUAL_FLAG: c_int = 1;
+const IS_COUNT_FLAG: c_int = 2;
+
 type Visitor = unsafe extern "C" fn(*mut c_void, *const c_char, c_int, i64);
 
 unsafe extern "C" {
@@ -74,19 +78,25 @@ impl SourceTable {
 unsafe extern "C" fn add_source_row(
     context: *mut c_void,
     name: *const c_char,
-    is_virtual: c_int,
-    rowid: i64,
+    flags: c_int,
+    value: i64,
 ) {
+    let is_count = flags & IS_COUNT_FLAG != 0;
+    if is_count && value == 0 {
+        return;
+    }
+    let range = if is_count { (i64::MIN, i64::MAX) } else { (value, value) };
     // SAFETY: `context` is the box of `start_source_row_trace`, which only the connection's thread uses.
     let tables = unsafe { &mut *context.cast::<Vec<SourceTable>>() };
     match tables.iter_mut().find(|table| table.name_address == name.addr()) {
-        Some(table) => table.add_rowid(rowid),
+        Some(table) if is_count => table.ranges = vec![range],
+        Some(table) => table.add_rowid(value),
         None => tables.push(SourceTable {
             // SAFETY: `name` is NUL-terminated.
             name: unsafe { read_c_string(name) }.unwrap_or_default().into_owned(),
-            is_virtual: is_virtual != 0,
+            is_virtual: flags & IS_VIRTUAL_FLAG != 0,
             name_address: name.addr(),
-            ranges: vec![(rowid, rowid)],
+            ranges: vec![range],
             is_widened: false,
         }),
     }

@@ -14,6 +14,7 @@ cluster = Cluster()
 for name, query in (
     ("control: count(customer)", "SELECT count(customer) FROM ticket"),
     ("count(*)", "SELECT count(*) FROM ticket"),
+    ("a subquery", "SELECT id, (SELECT count(*) FROM ticket) FROM ticket WHERE id = 1"),
 ):
     volume = cluster.create_volume(SETUP_SQL)
     tablet, office = (cluster.open_resident_replica(volume) for _ in range(2))
@@ -25,4 +26,15 @@ for name, query in (
     rows = cluster.read_committed_rows(volume, "SELECT customer FROM ticket")
     error_kind = error and error.kind
     check_result(name, error_kind == "Conflict", f"{error_kind}, rows {rows}")
+
+for mode in ("strict", "checked", "script"):
+    volume = cluster.create_volume(SETUP_SQL)
+    tablet, office = (cluster.open_resident_replica(volume) for _ in range(2))
+    token = tablet.query("SELECT count(*) FROM ticket").read_token
+    office.execute("UPDATE ticket SET customer = 'Bob'")
+    tablet.sync()
+    insert_sql = "INSERT INTO ticket(customer) VALUES ('Eve')"
+    statements = [insert_sql, insert_sql, "DELETE FROM ticket WHERE id = 3", insert_sql]
+    errors = [capture_error(tablet.execute, it, based_on=token, mode=mode)[1] for it in statements]
+    check_result(f"{mode}: an update and the token's own writes", not any(errors), errors)
 exit_with_status()
