@@ -142,7 +142,8 @@ impl FlightProtector {
     }
 
     /// `receive_time` is when the latest datagram arrived, and `is_acknowledged` whether the peer
-    /// has all streams to their ends. A response alone may be to a part of the flight.
+    /// has all streams to their ends. A datagram alone may respond to a part of the flight or to an
+    /// earlier one, or may be the peer's own repeat.
     pub fn cancel_repeat_if_answered(
         &mut self,
         receive_time: Option<Instant>,
@@ -150,8 +151,7 @@ impl FlightProtector {
     ) {
         self.repeat.take_if(|repeat| {
             let is_first_repeat = repeat.remaining_count == MAX_REPEAT_COUNT;
-            let may_be_partial = !is_acknowledged && repeat.datagrams.len() > 1 && is_first_repeat;
-            receive_time > Some(repeat.response_time) && !may_be_partial
+            receive_time > Some(repeat.response_time) && (is_acknowledged || !is_first_repeat)
         });
     }
 
@@ -239,7 +239,8 @@ mod tests {
     fn flight_gets_parity_and_is_repeated_only_if_short_and_unanswered() {
         assert_eq!(list_redundancy(2, RTT, true, true), [1]);
         assert_eq!(list_redundancy(2, RTT, true, false), [1, 6]);
-        assert_eq!(list_redundancy(1, RTT, true, false), [1]);
+        assert_eq!(list_redundancy(1, RTT, true, true), [1]);
+        assert_eq!(list_redundancy(1, RTT, true, false), [1, 3]);
         assert_eq!(list_redundancy(2, RTT, false, false), [1, 6, 6, 6]);
         assert_eq!(list_redundancy(16, RTT, false, false), [3]);
         assert_eq!(list_redundancy(200, RTT, true, true), [8]);
