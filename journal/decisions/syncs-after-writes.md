@@ -25,13 +25,13 @@ with a lag above 1 s, which * marks. Each row is one run. Latencies are not comp
 | Side by side: before* | 5.60 | 1.78 | 0.38 | 2.6% | 40.9 |
 | **A write without its parent rows*** | 4.86 | 1.74 | 0.30 | 2.5% | 37.5 |
 | Side by side: with that change, and batched prefetch scripts | 4.72 | 1.75 | 0.31 | 2.5% | 34.7 |
-| **Also a fetch that completes the view** | 4.26 | 1.62 | 0.23 | 3.0% | 31.6 |
+| Also a fetch that completes the view (removed) | 4.26 | 1.62 | 0.23 | 3.0% | 31.6 |
 
 | Customers, per commit | SQL runs | Requests | Syncs | KB down per wake |
 | --- | --- | --- | --- | --- |
 | Before | 3.44 | 1.44 | 0.46 | 25.3 |
 | A write without its parent rows* | 3.32 | 1.41 | 0.43 | 27.4 |
-| Also a fetch that completes the view* | 2.97 | 1.41 | 0.34 | 26.6 |
+| Also a fetch that completes the view* (removed) | 2.97 | 1.41 | 0.34 | 26.6 |
 
 The customers' CPU times, 9.1 to 10.6 s, did not come from side-by-side runs and show no gain. Their view's fetch replays 1.8 writes of 350 µs and saves
 5.6 queries of 100 µs, so it saves only the lease there.
@@ -51,9 +51,17 @@ The device sends no sync with it. A read replays the write and compares the chan
 So the device's flag affects only speed, and is not stored. A third such write on one snapshot carries a sync, since each has a longer prelude.
 
 ## A fetch that completes the view
-A read that reached a skipped leaf synced. It now sends one fetch, with the device's unsynced writes as the prelude and itself as the script.
+A read that reaches a skipped leaf syncs. The commit "Complete a partial view by one fetch instead of a sync" made it send one fetch, with the device's unsynced writes as the prelude and itself as the script.
 If the view is still partial, or the fetch fails, it syncs as before. An earlier trial fetched each write's pages and then the read's, and gained 6% of the runs.
 The cost is an older snapshot: a fifth more conflicts for the continuous writers.
+
+**The next commit removes it,** because two seeds of the simulation failed with it, and their causes are not known. Any change to the requests gives
+each seed another history, so both may be older bugs.
+
+| Workload, seed | Failure |
+| --- | --- |
+| `shared-tokens`, 20 of 48 | An offline write has a false conflict on a token of an R*Tree query. The token was read on snapshot 40 with seven own writes. One of those had inserted a row of the result, with a supplied id and a staged value, and had committed at LSN 43 |
+| `resolutions`, 13 of 24 | After the resolutions, a row of `setting` has 6 in a column where the merge of both devices has 7 |
 
 ## Options that were not adopted
 | Option | Result |
@@ -63,8 +71,8 @@ The cost is an older snapshot: a fifth more conflicts for the continuous writers
 | A sync that no call has requested runs fewer learned queries | Not built. A query that has worked offline would stop working after a write |
 
 ## What remains
-Of the largest volume's 4.26 runs, 1 is on the head, 0.94 replay a prelude on an old snapshot, about 1.7 are learned queries, and the rest are fetched reads and recordings.
-A replay takes 370 µs in the worker, and a learned query 80 µs, so the replays are now the largest part. A customer's first sync alone is 1.9 runs per commit.
+Of the largest volume's 4.72 runs, 1 is on the head, 0.79 replay a prelude on an old snapshot, 2.3 are learned queries, and the rest are fetched reads and recordings.
+A replay takes 400 µs in the worker, and a learned query 80 µs, so the replays are now the largest part. A customer's first sync alone is 1.9 runs per commit.
 
 79% of the customers' queued wakes have a refusal. The backlog is 40 commits of about 11 technicians, so it has usually changed the device's own jobs.
 That is by the workload's definition; the conflicts were not compared row by row. The first acknowledgement then takes two round trips.

@@ -89,24 +89,6 @@ impl Engine {
         self.apply_frame(fetch, frame, retry).map(Some)
     }
 
-    /// Receives the reply of [`Fetch::start_for_live_entries`]. Returns whether there was a complete one.
-    /// Only a timeout is an error. Unlike a sync, it takes no lease and runs no learned query.
-    #[cfg(feature = "sql")]
-    pub(crate) fn fetch_for_live_entries(&self, scripts: &[Script]) -> Result<bool> {
-        let fetch = self.start_fetches(|state, start_call| {
-            Fetch::start_for_live_entries(state, scripts, start_call)
-        });
-        let Ok(Some(mut fetch)) = fetch else { return Ok(false) };
-        let mut retry = Retry::new(self);
-        loop {
-            match self.receive_pages(&mut fetch, &mut retry) {
-                Ok(Some(_)) => {}
-                Err(error) if self.get_time() >= retry.get_deadline() => return Err(error),
-                result => return Ok(result.is_ok()),
-            }
-        }
-    }
-
     fn apply_frame(&self, fetch: &mut Fetch, frame: Frame, retry: &mut Retry) -> Result<Vec<Page>> {
         let mut shared = self.lock();
         let pages = shared.state.apply_transfer_frame(&mut fetch.transfer, frame)?;

@@ -32,7 +32,7 @@ pub use self::{
         MAX_QUERY_PARAMETER_BYTES, create_prefetch_script, shorten_script, shorten_statement,
     },
 };
-use crate::{OutboxEntry, PageTransfer, ReplicaState};
+use crate::{PageTransfer, ReplicaState};
 
 /// The replies after which a miss fails. A reply lacks the page if it is truncated, or has a delta
 /// whose base was evicted.
@@ -49,8 +49,6 @@ const MAX_SCATTERED_MISS_COUNT: u32 = 2;
 const UPLOAD_BYTES_PER_MISS: usize = 64 << 10;
 /// A larger volume has many writers, so predicted pages would change before they are read.
 const MAX_PREDICTED_VOLUME_BYTES: u64 = 256 << 20;
-/// With more live entries, a sync costs less than a fetch that has them all as its prelude.
-const MAX_FETCHED_ENTRY_COUNT: usize = 16;
 /// Each prediction is a copy of the script.
 const MAX_PREDICTED_SCRIPT_BYTES: usize = 4 << 10;
 
@@ -95,34 +93,6 @@ impl<S> Fetch<S> {
     /// Returns whether a `Rows` frame of this reply is the result of the running script.
     pub fn accepts_rows(&self) -> bool {
         self.accepts_rows
-    }
-
-    /// Starts a fetch of the pages that the live entries and then `scripts` need on the replica's snapshot.
-    /// Returns `None` if those pages would not complete the view, or if a sync costs less.
-    pub fn start_for_live_entries(
-        state: &mut ReplicaState,
-        scripts: &[Script],
-        start_call: StartCall<S>,
-    ) -> Option<Self> {
-        let is_replayable = |entry: &OutboxEntry| {
-            entry.pages.is_none()
-                && !entry.is_opaque
-                && (entry.is_queued() || entry.is_replay_expected_to_match())
-        };
-        if !(1..=MAX_FETCHED_ENTRY_COUNT).contains(&state.get_live_entry_count())
-            || !state.iterate_live_entries().all(is_replayable)
-            || state.get_recording_base().is_some()
-        {
-            return None;
-        }
-        let (snapshot, prelude) = state.get_snapshot().zip(state.collect_prelude(None))?;
-        let empty = PageSet::default();
-        let (mut prefetch, transfer) = state.start_query_fetch(snapshot, None, &empty, &empty);
-        prefetch.prelude = prelude.into_iter().map(|(_, script)| script.to_wire()).collect();
-        prefetch.scripts = scripts.to_vec();
-        prefetch.byte_limit =
-            Some(INITIAL_QUERY_BYTE_LIMIT.min(get_query_byte_limit(state) as u32));
-        Some(Self::start(snapshot, (prefetch, transfer), false, start_call))
     }
 
     /// Starts a fetch of `pages`, unless all are resident at `snapshot`.

@@ -155,26 +155,3 @@ fn write_without_its_parent_row_costs_one_run_and_no_sync() {
     // A sync ends the growth of the prelude.
     assert_eq!(sync_counts, [0, 0, 1]);
 }
-
-#[test]
-fn read_of_an_index_leaf_that_a_write_has_skipped_costs_one_fetch() {
-    const OWNER_COUNT_SQL: &str = "SELECT count(*) FROM job WHERE owner = 150";
-    for is_fetch_refused in [false, true] {
-        let volume = Volume::create(JOBS_SQL);
-        let device = volume.create_device();
-        device.read_value("SELECT sum(visits) FROM job WHERE id IN (1, 2)");
-        device.link.take_operations();
-        for sql in [1, 2].map(|id| format!("UPDATE job SET owner = 150 WHERE id = {id}")) {
-            device.execute(&sql, &[], &create_options(WriteMode::Checked)).unwrap();
-        }
-        assert!(!device.link.take_operations().iter().any(has_unconditional_sync));
-        device.link.set_policy(move |operation| match is_fetch_refused && is_fetch(operation) {
-            true => Fault::ReplaceReply(ErrorKind::SnapshotExpired),
-            false => Fault::None,
-        });
-        assert_eq!(device.read_value(OWNER_COUNT_SQL), Value::Integer(12));
-        let operations = device.link.take_operations();
-        let syncs = Vec::from_iter(operations.iter().map(has_unconditional_sync));
-        assert_eq!(syncs, if is_fetch_refused { vec![false, true] } else { vec![false] });
-    }
-}

@@ -121,11 +121,11 @@ impl Engine {
         Ok(view)
     }
 
-    /// Returns a view that has as much as possible of what `view` lacks. A request for it also
-    /// fetches the pages of `scripts`.
+    /// Returns a view that has as much as possible of what `view` lacks. A sync for it also fetches
+    /// the pages of `scripts`.
     pub(super) fn complete_view(
         self: &Arc<Self>,
-        mut view: View,
+        view: View,
         scripts: &[Script],
         may_fetch: bool,
     ) -> Result<View> {
@@ -140,14 +140,7 @@ impl Engine {
         }
         let has_queued_write = shared.state.iterate_undecided_entries().next().is_some();
         let (last_sequence, max_sequence) = (view.progress.last_sequence, view.max_sequence);
-        drop(shared);
-        if !is_damaged && self.fetch_for_live_entries(scripts)? {
-            view = self.replay_on_new_pages(view)?;
-            if !view.progress.is_partial {
-                return Ok(view);
-            }
-        }
-        drop(view);
+        drop((view, shared));
         // A sync takes one round trip, but it would send the queued writes.
         if has_queued_write {
             let view = self.build_view_up_to(Purpose::Rebuild, max_sequence)?;
