@@ -8,6 +8,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 | [`decisions/`](decisions) | One file for each design decision. They are listed below |
 | [`results/`](results) | Measurements, reviews, and the lists of promises that were checked |
 | [`results/full-size-0.4/`](results/full-size-0.4/full-size.md) | Where the time goes in the main job at full size, and the [work on the largest database](results/full-size-0.4/hot-volume.md), with scripts and patches |
+| [`results/full-size-0.5.md`](results/full-size-0.5.md) | The same after the changes to memory, admission, balancing and prefetches |
 | [`bugs/`](bugs) | One file for each bug, with its state in line 3, and leads that have no test |
 
 ## Writes and conflicts
@@ -55,6 +56,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [wake-round-trips](decisions/wake-round-trips.md): Where the round trips of a wake go, and what each change saves.
 - [wake-exchange](decisions/wake-exchange.md): What a device sends and fetches in a wake.
 - [sync-with-write](decisions/sync-with-write.md): Only some writes carry a sync.
+- [syncs-after-writes](decisions/syncs-after-writes.md): Which syncs and recordings after a write a device can do without.
 - [early-rows](decisions/early-rows.md): A cold read returns the server's rows before its pages have arrived.
 - [read-prediction](decisions/read-prediction.md): After a list, the device fetches the pages for that list's rows.
 - [abridged-prefetch](decisions/abridged-prefetch.md): A miss takes few round trips even if the server cannot run its statement as it is.
@@ -69,6 +71,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [lossy-links](decisions/lossy-links.md): Parity packets repair a loss without a further round trip.
 - [datagrams-per-wake](decisions/datagrams-per-wake.md): Which datagrams a wake can do without.
 - [dead-nodes](decisions/dead-nodes.md): A device tries a second node soon after one round trip of silence.
+- [following-leaders](decisions/following-leaders.md): After one forward, a device sends its next write to the leader.
 - [real-networks](decisions/real-networks.md): Dead addresses, proxies, cut flows, NAT rebinding and wrong clocks.
 - [browser-http3](decisions/browser-http3.md): A browser's wake over HTTP/3.
 - [tagged-formats](decisions/tagged-formats.md): Messages and records have tagged fields, so that they can grow.
@@ -94,6 +97,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [connection-pool](decisions/connection-pool.md): SQLite connections are pooled by schema.
 - [overload](decisions/overload.md): One controller admits requests, so that an overloaded node keeps serving.
 - [volume-admission](decisions/volume-admission.md): A node admits requests by volume, and checks a write before it runs any SQL.
+- [wake-admission](decisions/wake-admission.md): A busy volume admits a wake as a whole, and finishes it first.
+- [follower-offload](decisions/follower-offload.md): A loaded leader makes every check, and has followers run a busy volume's prefetches.
 - [prelude-cache](decisions/prelude-cache.md): A node keeps the effects of devices' unsynced writes, and serves a saturated volume's writes before their fetches.
 - [request-batches](decisions/request-batches.md): Requests run in the rounds of their endpoint, while their code is in the CPU's caches.
 - [quic-loop](decisions/quic-loop.md): One loop drives all connections of a QUIC socket.
@@ -103,9 +108,11 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [worker-cpu](decisions/worker-cpu.md): Profiles of both fleets; a worker's messages are encoded once; what else was tried in workers, flushes and the build.
 - [node-runtime](decisions/node-runtime.md): Experiments with the runtime and the build settings.
 - [worker-homes](decisions/worker-homes.md): A job waits briefly for the worker that has its volume's statements, when memory is full.
+- [worker-batches](decisions/worker-batches.md): The scripts of one prefetch are one job of a worker.
 - [huge-pages](decisions/huge-pages.md): Huge pages for a node's heap, code and shared pages; other build settings that were tried.
 - [ageing](decisions/ageing.md): One hour with small caches: idle threads kept freed memory, and gets grow with the data. The target's cost.
 - [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
+- [memory-sizing](decisions/memory-sizing.md): A node derives its memory settings from the machine or its cgroup.
 - [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
 - [speculative-runs](decisions/speculative-runs.md): A run that skips missing pages lets the node fetch them in parallel.
 - [persistent-cache](decisions/persistent-cache.md): The disk cache survives restarts, keyed by the content hashes in the manifest.
@@ -120,6 +127,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [raft-recovery](decisions/raft-recovery.md): At every start, a node asks all other voters before it votes.
 - [voter-demotion](decisions/voter-demotion.md): A leader demotes a silent voter, so that one dead node blocks no restart.
 - [placement](decisions/placement.md): Replicas lie on a ring, and leadership follows load.
+- [cpu-balancing](decisions/cpu-balancing.md): Leaders are balanced by CPU time, and the busiest shard stays.
 - [sync-record](decisions/sync-record.md): A record in the machine's memory lets a restarted process rejoin with a majority.
 - [zone-failure](decisions/zone-failure.md): A device learns its leader's successor, and each shard moves once at a failure and once at the return.
 - [zones](decisions/zones.md): Every rule counts failure domains in place of servers.
