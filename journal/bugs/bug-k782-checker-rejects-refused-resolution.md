@@ -14,8 +14,8 @@ A queued write whose pages cannot be fetched counts as assigning every column th
 ([superseded-assignments.md](../decisions/superseded-assignments.md)). The checker accepted that refusal only for a retry.
 
 ## Fix
-It accepts the refusal if the replica has made a write after one of the conflict's writes. The history does not show which writes had unknown accesses,
-so it requires no common cell.
+It accepts the refusal if, after one of the conflict's writes, the replica has made a write that assigns the named column. The history does not show which writes
+had unknown accesses, so it requires no common row. The first version accepted any later write. An independent review showed that this was wider than the cause.
 
 ## Test
-The self-test accepts such a history. It requires a violation if the other write is earlier, or of another replica.
+The self-test accepts such a history. It requires a violation if the other write is earlier, of another replica, or assigns another column or table.

@@ -15,10 +15,10 @@ A model reviewer who had not written the fix replaced all three.
 | Exemption | What it requires | Still wider than its cause |
 | --- | --- | --- |
 | `is_superseded` in `audit/supersessions.rs` | Each cell of the write was assigned by a write that the same replica queued after it and before the resolution, and that succeeded. The cells come from the generated SQL and from the compared rows. | A cell that already had the write's value needs no newer write, if another cell has one. A newer increment counts as an assignment. If the newer commit was not observed, its SQL and its local run count. |
-| `has_superseding_write` in `testing/promises/retry_checker.py` | A later write of the replica, or of its source before the copy, assigns one of the cells. | That write may have failed. For a `script` write, any later write suffices (K740). An online `retry` or a force also makes a write one (K780). So it does for a refused resolution (K782). |
+| `has_superseding_write` in `testing/promises/retry_checker.py` | A later write of the replica, or of its source before the copy, assigns one of the cells. | That write may have failed. For a `script` write, any later write suffices (K740). An online `retry` or a force also makes a write one (K780). For a refused resolution, the named column in any row suffices (K782). |
 | `Submissions` in `testing/load` | The device has started a later write of the same counter. | The same two, and a restored device keeps the writes that followed its backup. |
 
-Each has near misses that must fail: unit tests, or for the promise check nine mutations in `mutations.py`.
+Each has near misses that must fail: unit tests, or for the promise check eleven mutations in `mutations.py`.
 
 ## Were the drops right?
 The exact check ran on the product as it was when the seeds failed. `contention` seeds 2, 4, 8, 13 and 14 and one `sql` seed dropped eight writes.

@@ -138,6 +138,9 @@ def generate_unfounded_retry_refusals(events: list[Event]) -> Iterator[list[Even
     yield add_converted_write(events, is_retry_enabled=True, status="queued")
     yield add_converted_write(events, force_replica="other")
     yield add_refused_resolution(events, replica="other")
+    for target in "job SET owner", "account SET status":
+        statements = [build_statement(f"UPDATE {target} = '' WHERE id = 0")]
+        yield add_refused_resolution(events, statements=statements)
     yield add_refused_resolution(events, time=events[-1]["time"] + 1)
 
 

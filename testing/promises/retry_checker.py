@@ -10,7 +10,7 @@ SUPERSEDED_RETRY_PATTERN = re.compile(
     "a retry of write .* can overwrite a value that a later write"
 )
 SUPERSEDED_RESOLUTION_PATTERN = re.compile(
-    r"write .* would overwrite job\.\w+, which a later write of this device may have assigned"
+    r"write .* would overwrite job\.(\w+), which a later write of this device may have assigned"
 )
 # Each matches the table, the first assigned column if there is one, and the keys of the rows.
 ASSIGNMENT_PATTERNS = (
@@ -71,14 +71,13 @@ def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bo
         return bool(max(later["time"], finish_time if is_same_process else 0) > refused["time"])
 
     def can_supersede(later: Event, refused: Event) -> bool:
+        later_cells = list_assigned_cells(later)
+        if match := SUPERSEDED_RESOLUTION_PATTERN.search(retry["message"]):
+            # A queued write whose pages cannot be fetched assigns its column in every row.
+            return any(cell[:2] == ("job", match[1]) for cell in later_cells)
         # A write whose accesses the replica does not know counts as assigning every cell of a
         # `script` write. The history does not show which writes those are.
-        # For a resolution, so does a queued write whose pages the replica cannot fetch.
-        return (
-            retry["action"] == "resolve"
-            or can_be_script(refused, calls)
-            or bool(list_assigned_cells(refused) & list_assigned_cells(later))
-        )
+        return can_be_script(refused, calls) or bool(list_assigned_cells(refused) & later_cells)
 
     return any(
         later["operation_id"] != refused["operation_id"]
@@ -104,4 +103,4 @@ def find_retry_violations(events: Mapping[str, list[Event]]) -> Iterator[tuple[s
                 for operation_id in (event["operation"], *event.get("blocked", ()))
             )
         ):
-            yield "UnfoundedRefusal", "the replica has made no later write", event
+            yield "UnfoundedRefusal", "no later write of the replica assigns its column", event
