@@ -11,9 +11,10 @@ use std::sync::LazyLock;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const CORES_PER_THREAD: usize = 4;
-/// A node has permits for 16 reads of its disk cache and 16 of local objects, and a store for 16 reads
-/// and 8 writes. So a stalled disk cannot block the further threads, which are for computations.
-const DISK_THREAD_COUNT: usize = 56;
+/// A node has permits for 16 reads of its disk cache and 16 of local objects, and a store for 16 reads,
+/// 8 writes and 4 gossips. So stalled disks cannot block the further threads, which are for computations.
+const DISK_THREAD_COUNT: usize = 60;
+const MIN_MAIN_COMPUTE_THREAD_COUNT: usize = 4;
 const COMPUTE_THREAD_COUNT: usize = 8;
 
 /// With two threads, a long compaction leaves one to the flushes.
@@ -27,7 +28,7 @@ fn count_cores() -> usize {
 
 /// Creates the runtime of a server's requests, whose blocking threads do all reads of files.
 pub fn create_main_runtime() -> std::io::Result<Runtime> {
-    let thread_count = DISK_THREAD_COUNT + COMPUTE_THREAD_COUNT.max(count_cores());
+    let thread_count = DISK_THREAD_COUNT + MIN_MAIN_COMPUTE_THREAD_COUNT.max(count_cores());
     Builder::new_multi_thread().max_blocking_threads(thread_count).enable_all().build()
 }
 

@@ -41,6 +41,9 @@ const SLOW_READ_DURATION: Duration = Duration::from_millis(200);
 const PAUSE_FACTOR: u32 = 10;
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
+/// Bounds the blocked threads of all directories, including those that were dropped during a stall.
+static THREAD_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_READS);
+
 /// How the disk has answered recently.
 #[derive(Default)]
 struct DiskHealth {
@@ -113,6 +116,7 @@ impl LocalFiles {
     /// Returns a verified range of the copy of `key`.
     pub async fn read_object(&self, key: &str, range: ByteRange) -> Option<(ObjectInfo, Bytes)> {
         let permit = self.read_permits.clone().acquire_owned().await.ok()?;
+        let thread_permit = THREAD_PERMITS.try_acquire().ok()?;
         let (path, key) = (get_object_path(&self.directory, key), key.to_owned());
         let byte_count = range.resolve_range(crate::MAX_OBJECT_BYTES as u64).count() as u64;
         let buffer = Vec::with_capacity(match byte_count {
@@ -129,7 +133,8 @@ impl LocalFiles {
         let health = self.health.clone();
         let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
         let task = runtime.spawn_blocking(move || {
-            let (_permit, start_time) = (permit, Instant::now());
+            // `thread_permit` is released first, so that the next holder of `permit` finds it.
+            let (_permits, start_time) = ((thread_permit, permit), Instant::now());
             let result = read_file();
             health.record_read(start_time.elapsed(), Instant::now());
             result
@@ -205,6 +210,26 @@ mod tests {
         assert!(files.read_cached(&file, 0..8192).is_err());
         assert!(page_cache::is_known_absent(&file, &(0..4096)), "the kernel has started a read");
         assert_eq!(files.health.unanswered_miss_count.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn stalled_directories_share_one_limit_of_threads() {
+        use futures::FutureExt;
+
+        // The only blocking thread is occupied, so no read finishes.
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let (_stall_sender, stall_receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || stall_receiver.recv());
+        let _guard = runtime.enter();
+        let directory = tempfile::tempdir().unwrap();
+        let id = DirectoryId::read_from(directory.path()).unwrap();
+        let is_read_started = |_: &usize| {
+            let files = LocalFiles::open(&id).unwrap();
+            files.read_object("key", ByteRange::Suffix(1)).now_or_never().is_none()
+        };
+        let started_count = (0..3 * MAX_CONCURRENT_READS).filter(is_read_started).count();
+        assert_eq!(started_count, MAX_CONCURRENT_READS);
     }
 
     #[test]

@@ -14,7 +14,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use lazypage_core::limits::check_limit;
 use lazypage_core::zones::check_zone_name;
 use lazypage_core::{Error, ErrorKind, Result, bail, error};
@@ -22,7 +21,7 @@ use lazypage_transport::keys::PeerIdentity;
 use lazypage_transport::peer::{PeerServer, Responder, Service};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use self::disk::Disk;
@@ -35,10 +34,12 @@ use crate::protocol::{
 use crate::topology::Topology;
 use crate::{StoreConfig, StoreSetId, StoreState, StoreStatus, StoreTuning, serve_monitoring};
 
-/// Reads and writes have separate limits, so that slow fsyncs do not hold up reads. Each
-/// operation has a thread, and the allocator retains buffers for each thread.
+/// Reads, writes and gossip have separate limits, so that slow fsyncs do not hold up reads. Each
+/// operation has a thread of a bounded pool, which a node in the same process also needs.
+/// Repair, scrubbing and refills count as reads.
 const MAX_CONCURRENT_READS: usize = 16;
 const MAX_CONCURRENT_WRITES: usize = 8;
+const MAX_CONCURRENT_GOSSIPS: usize = 4;
 /// Nodes wait for two stores only, so a slower third falls behind. Beyond this many bytes of queued
 /// puts it refuses further ones, and repair sends it those copies later.
 const MAX_QUEUED_PUT_BYTES: usize = 512 << 20;
@@ -68,8 +69,9 @@ struct Store {
     tuning: StoreTuning,
     disk: Disk,
     topology: Arc<Topology>,
-    read_permits: Semaphore,
-    write_permits: Semaphore,
+    read_permits: Arc<Semaphore>,
+    write_permits: Arc<Semaphore>,
+    gossip_permits: Arc<Semaphore>,
     put_byte_permits: Semaphore,
     saved_membership: Mutex<Membership>,
     saved_set_id: Mutex<Option<StoreSetId>>,
@@ -111,8 +113,9 @@ impl StoreServer {
             tuning: config.tuning,
             disk,
             topology,
-            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-            write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
+            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            write_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
+            gossip_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_GOSSIPS)),
             put_byte_permits: Semaphore::new(MAX_QUEUED_PUT_BYTES),
             saved_membership: Mutex::new(saved_membership),
             saved_set_id: Mutex::new(saved_set_id),
@@ -179,14 +182,31 @@ async fn run_blocking<T: Send + 'static>(
     result.map_err(|cause| error!(Internal, "a disk operation did not finish: {cause}"))?
 }
 
+async fn acquire_permit(permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+}
+
 impl Store {
-    /// Runs `operation` on a thread that may block.
+    /// Runs the background work `operation` on a thread that may block.
     async fn access_disk<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.access_disk_with_permit(acquire_permit(&self.read_permits).await, operation).await
+    }
+
+    /// The thread holds `permit` until `operation` returns, even if the caller is cancelled.
+    async fn access_disk_with_permit<T: Send + 'static>(
+        self: &Arc<Self>,
+        permit: OwnedSemaphorePermit,
+        operation: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let store = self.clone();
-        run_blocking(move || operation(&store)).await
+        run_blocking(move || {
+            let _permit = permit;
+            operation(&store)
+        })
+        .await
     }
 
     /// Answers a small read from the page cache on the connection's thread, since two thread
@@ -218,21 +238,21 @@ impl Store {
                 .send_reply(responder, Err(error!(Overloaded, "its queue of puts is full")));
         };
         let permits = match request {
-            Request::Gossip(_) => None,
-            Request::Put { .. } | Request::Delete { .. } => Some(&self.write_permits),
-            _ => Some(&self.read_permits),
+            Request::Gossip(_) => &self.gossip_permits,
+            Request::Put { .. } | Request::Delete { .. } => &self.write_permits,
+            _ => &self.read_permits,
         };
         // A cancelled request stops waiting, or a stuck disk would accumulate them without limit.
-        let _permit = tokio::select! {
+        let permit = tokio::select! {
             biased;
-            permit = OptionFuture::from(permits.map(Semaphore::acquire)) => permit,
+            permit = acquire_permit(permits) => permit,
             () = responder.wait_for_cancellation() => return,
         };
         let answer_request = move |store: &Store| {
             store.send_reply(responder, store.execute_request(request, payload));
             Ok(())
         };
-        let _ = self.access_disk(answer_request).await;
+        let _ = self.access_disk_with_permit(permit, answer_request).await;
     }
 
     fn send_reply(&self, responder: Responder, result: Result<(Reply, Bytes)>) {
