@@ -10,9 +10,9 @@ use futures::{StreamExt, stream};
 use lazypage_core::limits::check_name;
 use lazypage_core::{Error, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
-use lazypage_transport::peer::{PeerClient, Service};
+use lazypage_transport::peer::{PeerClient, Service, resolve_address};
 use parking_lot::{Mutex, RwLock};
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::UdpSocket;
 use tokio::sync::watch;
 
 use crate::identity::SetIdentity;
@@ -250,7 +250,7 @@ impl StoreHandle {
 
     /// An address is this machine's if it is its own source address. No packet is sent.
     async fn detect_locality(&self) -> std::io::Result<()> {
-        for address in lookup_host(&self.address).await? {
+        for address in resolve_address(&self.address).await? {
             let any_address = if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
             let socket = UdpSocket::bind(any_address).await?;
             socket.connect(address).await?;

@@ -18,7 +18,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::connection::{CONNECT_TIMEOUT, SendQueue, exchange_frames, prepare_socket};
 use super::frame::{Frame, FrameKind};
-use super::{MAX_PEER_MESSAGE_BYTES, PeerError, STREAM_WINDOW_BYTES, Service};
+use super::{MAX_PEER_MESSAGE_BYTES, PeerError, STREAM_WINDOW_BYTES, Service, resolve_address};
 use crate::keys::PeerIdentity;
 use crate::tls::{PEER_SERVER_NAME, parse_server_name};
 
@@ -225,7 +225,8 @@ async fn connect_tls(
     pacing_rate: Option<u32>,
 ) -> io::Result<TlsStream<BufReader<TcpStream>>> {
     let connect = async {
-        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        let socket_addresses = resolve_address(address).await?;
+        let socket = prepare_socket(TcpStream::connect(&socket_addresses[..]).await?)?;
         if let Some(rate) = pacing_rate
             && let Err(error) = set_pacing_rate(socket.get_ref(), rate)
         {

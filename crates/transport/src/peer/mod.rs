@@ -11,9 +11,11 @@
 mod client;
 mod connection;
 mod frame;
+mod resolver;
 mod server;
 
 pub use client::{PeerChannel, PeerClient, ReplyStream};
+pub use resolver::resolve_address;
 pub use server::{PeerHandler, PeerServer, Responder};
 
 /// The largest request or reply message.
