@@ -35,6 +35,8 @@ pub enum RequestClass {
     Write,
     /// An administrator's request with a reservation ticket. One may exceed the volume's half.
     Migration,
+    /// An idle watcher. It has its own limit, and takes nothing from its volume's half.
+    Watcher,
     Other,
 }
 
@@ -99,7 +101,7 @@ impl MemoryBudget {
         byte_count: usize,
         max_total_bytes: usize,
     ) -> Option<Reservation> {
-        let mut reservation = self.create_reservation(volume);
+        let mut reservation = self.create_class_reservation(volume, RequestClass::Watcher);
         reservation.watcher_bytes = try_add_bytes(&self.watcher_bytes, byte_count, max_total_bytes)
             .then_some(byte_count)?;
         reservation.add_bytes(byte_count).ok().map(|()| reservation)
@@ -124,11 +126,12 @@ impl MemoryBudget {
         let get_bytes = |class| large_bytes.get(&(volume, class)).copied().unwrap_or(0);
         let class_bytes = get_bytes(class) - get_large_bytes(old_bytes) + new_bytes;
         let classes = [RequestClass::Write, RequestClass::Migration, RequestClass::Other];
-        let volume_bytes =
-            classes.map(get_bytes).iter().sum::<usize>() - get_bytes(class) + class_bytes;
+        let other_classes = classes.into_iter().filter(|other| *other != class);
+        let volume_bytes = other_classes.map(get_bytes).sum::<usize>() + class_bytes;
         let is_exempt = match class {
             RequestClass::Write => false,
             RequestClass::Migration => class_bytes == new_bytes,
+            RequestClass::Watcher => true,
             RequestClass::Other => class_bytes <= capacity_bytes / 8,
         };
         let fits = (is_exempt || volume_bytes == new_bytes || volume_bytes <= capacity_bytes / 2)
@@ -290,6 +293,22 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [32, 8, 1]);
         drop(held);
         assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn large_watchers_leave_room_for_the_requests_of_their_volume() {
+        for class in [RequestClass::Write, RequestClass::Other] {
+            let budget = MemoryBudget::new(64 * MIB);
+            let reserve_watcher = || budget.try_reserve_watcher(1, MIB, 32 * MIB);
+            let watchers = Vec::from_iter(std::iter::from_fn(reserve_watcher));
+            let requests = Vec::from_iter(
+                std::iter::repeat_with(|| budget.create_class_reservation(1, class))
+                    .take_while(|reservation| reservation.add_bytes(MIB).is_ok()),
+            );
+            assert_eq!((watchers.len(), requests.len()), (32, 24), "{class:?}");
+            drop((watchers, requests));
+            assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+        }
     }
 
     #[test]
