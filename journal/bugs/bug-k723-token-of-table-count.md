@@ -15,6 +15,6 @@ With `count(customer)` or a WHERE clause, it gets `Conflict`.
 
 **Rejected.** Counting in a loop, which visits each row instead of each page. Reporting the lowest and the highest rowid, which needs pages of the table although an index is counted.
 
-**Cost.** The token also covers rows that were inserted after the count.
+**Cost.** The token also covers rows that were inserted after the count (K819).
 
 **Test.** `rowids/token_of_table_count_omits_its_rows`.

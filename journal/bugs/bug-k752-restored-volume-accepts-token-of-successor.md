@@ -12,7 +12,7 @@ reads and deletes a's rows. `volume undelete` refuses such a token.
 **Cause.** The restore takes the revocations from the newest point, but the uses of names from the chosen one.
 
 **Fix.** Each shard also reads its state in the newest point, and for a volume that has lost its name there, that of the name's home shard. If another volume has or had the
-name, the restored one refuses the tokens from its deletion until the restore. If it was purged, that period starts at the chosen point.
+name, the restored one refuses the tokens from its deletion until the restore. If it was purged, that period starts at the shard's last command before the chosen point (K820).
 The newest point's other names count as used, so a new volume with a lost name refuses the earlier tokens too.
 
 **Rejected.** Refusing the later tokens of every volume that was deleted after the chosen point. An accidental deletion is the usual reason for `--at`.
