@@ -1,6 +1,6 @@
 # K767: an ORM's automatic second run lets the next write overwrite an unseen commit
 
-Status: open for a second run in `checked` mode. Fixed for first attempts, and in `strict` mode
+Status: open after a further write to the second run's table. The first sequence is fixed
 
 **Found by** an independent test of the fix of K548.
 
@@ -15,12 +15,11 @@ Later `checked` writes were compared with that snapshot. In `strict` mode, the h
 The bug was wider than its case. JavaScript gives each write an id, and a supplied id may have been committed by another run. So every write was followed by a sync,
 also one that committed at once.
 
-**Fix.** The driver sends each single write with `keeps_snapshot`. Neither its commit nor its refusal then causes a sync, and in `strict` mode no second run counts as seen.
+**Fix.** The driver sends each single write with `keeps_snapshot`. Neither its commit, its refusal nor its second run then causes a sync, and in `strict` mode none counts as seen.
 The next read syncs first, so it shows what it did before. If the driver throws a conflict, it reads once, so that the application can repeat its write.
 
-**Remainder.** The reply to a second run moves a `checked` replica, so the sequence above still overwrites. So does each repeatable write of that table in the next second.
-The first fix omitted that sync too, and an independent test broke it.
-The device cannot replay a second run, which caused K815 and K816. The lost update also remained after one more write to the second run's table: that write lacked pages, and synced.
+**Remainder.** An independent test added one write to the second run's table. That write lacks pages and syncs, so the next one still overwrites.
+The fix has also caused K815 and K816, since the device cannot replay a second run.
 
 **Proposed fix.** Show reads the new snapshot, and check each later write against the rows that other devices have changed since the last read.
 Keeping the earlier snapshot is not enough, since the second run may be impossible there.
@@ -38,7 +37,7 @@ The callback of a JavaScript transaction reads the new snapshot itself. A migrat
 Two attempts changed nothing in the case. The first missed `finishWrites`, and the second the sync of a supplied id.
 
 **Cost.** The first read after an ORM's single write takes a round trip for its sync, which came with the write's reply before. Receiving that sync at once, and moving
-only at the read, would save it. In `strict` mode, a write that follows a second run without a read gets `StaleSnapshot`.
-The other hidden syncs of K500 remain: those of every 17th write, of a write that lacks pages, of a transaction, and of `replica.execute`.
+only at the read, would save it. An UPDATE of a value that only the RETURNING rows of a second run
+have shown gets `Conflict`. The other hidden syncs of K500 remain: those of every 17th write, of a write that lacks pages, of a transaction, and of `replica.execute`.
 
-**Tests.** `browser/k767_repeated_increment_hides_unseen_commit` fails. The scenario `second-runs` in `bindings/node/tests/orm-scenarios.js` has the fixed parts.
+**Tests.** `browser/k767_repeated_increment_hides_unseen_commit`, whose second sequence fails, and the scenario `second-runs` in `bindings/node/tests/orm-scenarios.js`.

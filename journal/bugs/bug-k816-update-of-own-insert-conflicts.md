@@ -1,6 +1,6 @@
 # K816: an ORM cannot update the row that its second run has inserted
 
-Status: fixed
+Status: open
 
 **Found by** an independent test of the first fix of K767, which caused it. No release has it.
 
@@ -9,6 +9,6 @@ although no other device had changed it.
 
 **Cause.** The replica kept the snapshot on which the INSERT fails, so the next write was recorded without that row.
 
-**Fix.** That of K815. In `strict` mode, the next write still gets `StaleSnapshot`, because the program has not read the other device's commit.
+**Tried.** See K815.
 
-**Test.** `browser/k815_second_run_hides_own_commit`.
+**Test.** `browser/k815_second_run_hides_own_commit` fails.

@@ -5,7 +5,7 @@
 export const SYNC_WITHOUT_REPORT = Symbol.for("lazypage.SYNC_WITHOUT_REPORT");
 /** A method of a replica. It resolves to one read token, with the results that the writes on the given ones have left. */
 export const REBASE_READ_TOKENS = Symbol.for("lazypage.REBASE_READ_TOKENS");
-/** An option of `execute`. Later writes are checked against the snapshot of the last read, unless the device cannot replay this one and it is not `strict`. */
+/** An option of `execute`. The outcome causes no sync, so later writes are checked against the snapshot of the last read. */
 export const KEEP_SNAPSHOT = Symbol.for("lazypage.KEEP_SNAPSHOT");
 /** An option of `transaction`. This function receives the read tokens of the transaction's queries when it ends. */
 export const ON_READ_TOKENS = Symbol.for("lazypage.ON_READ_TOKENS");

@@ -98,22 +98,22 @@ const COMMON_SCENARIOS = {
       (database) => insertNote(database, "new"),
       (database) => updateJob(database, 2, { status: "done" }),
     ];
-    // A second run moves a `checked` replica (K767), and so do its table's repeatable writes for a second. So these come first.
-    const variants = [[4, "checked", true], [5, "checked", true], [5, "checked", false]];
-    // Writer 5 does not run again, so it is itself refused in `strict` mode.
-    for (const index of [0, 1, 2, 3, 4]) variants.push([index, "strict", true], [index, "checked", false], [index, "strict", true]);
-    for (const [index, mode, isChanged] of variants) {
-      await other.execute("DELETE FROM note; INSERT INTO note (body) VALUES ('freed'); UPDATE job SET status = 'open'", [], { retry: true });
-      await replica.sync();
-      await replica.query("PRAGMA integrity_check");
-      const database = open(replica, { mode });
-      const { hours } = await readJob(database, 2);
-      const unseenSql = `UPDATE note SET body = 'taken'; UPDATE job SET hours = hours + 10 WHERE id = 2; UPDATE job SET status = 'cancelled' WHERE id = 1 AND ${isChanged}`;
-      await other.execute(unseenSql, [], { retry: true });
-      await writers[index](database);
-      const expectedFailure = mode === "strict" ? "StaleSnapshot" : isChanged ? "Conflict" : "no error";
-      expect([index, mode, await getFailure(updateJob(database, 1, { status: "done" }))], [index, mode, expectedFailure]);
-      expect([index, mode, (await readJob(database, 2)).hours], [index, mode, hours + 10 + ([1, 3][index] ?? 0)]);
+    for (const [index, write] of writers.entries()) {
+      for (const [mode, isChanged] of [["strict", true], ["checked", true], ["checked", false], ["strict", true]]) {
+        await other.execute("DELETE FROM note; INSERT INTO note (body) VALUES ('freed'); UPDATE job SET status = 'open'", [], { retry: true });
+        await replica.sync();
+        await replica.query("PRAGMA integrity_check");
+        const database = open(replica, { mode });
+        const { hours } = await readJob(database, 2);
+        const unseenSql = `UPDATE note SET body = 'taken'; UPDATE job SET hours = hours + 10 WHERE id = 2; UPDATE job SET status = 'cancelled' WHERE id = 1 AND ${isChanged}`;
+        await other.execute(unseenSql, [], { retry: true });
+        // A `strict` write that does not run again is itself refused.
+        if (index === 5 && mode === "strict") continue;
+        await write(database);
+        const expectedFailure = mode === "strict" ? "StaleSnapshot" : isChanged ? "Conflict" : "no error";
+        expect([index, mode, await getFailure(updateJob(database, 1, { status: "done" }))], [index, mode, expectedFailure]);
+        expect([index, mode, (await readJob(database, 2)).hours], [index, mode, hours + 10 + ([1, 3][index] ?? 0)]);
+      }
     }
     // A read shows the row that has refused an insert.
     await other.execute("INSERT INTO note (body) VALUES ('unseen')", [], { retry: true });

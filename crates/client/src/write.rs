@@ -33,7 +33,7 @@ pub struct WriteOptions {
     pub is_background: bool,
     /// For an ORM's driver, which may run a refused write again unasked. The outcome
     /// does not count as a sync, so later writes are still checked against the last read's snapshot.
-    /// The next read includes the outcome. In `checked` mode, a run with `retry` still moves the replica.
+    /// The next read includes the outcome.
     pub keeps_snapshot: bool,
 }
 

@@ -3,7 +3,7 @@
 // Invariants:
 // - Rows or a row count that are not known are never reported as none.
 // - Without `retry`, a write never overwrites a value that differs from the one that the replica shows.
-// - In `strict` mode, a second run that the application has not requested does not change what its later writes are checked against.
+// - A second run that the application has not requested does not change what its later writes are checked against.
 
 import { LazypageError } from "../encoding.js";
 import { KEEP_SNAPSHOT } from "../internal.js";
@@ -48,7 +48,6 @@ async function runOnLatestSnapshot(source, sql, parameters, mode, table) {
 async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   if (!contentionEndTimes.has(source)) contentionEndTimes.set(source, new Map());
   const endTimes = contentionEndTimes.get(source);
-  // A failure of the guard is final here, because its reply moves the replica to a snapshot that nobody has seen.
   if (performance.now() < endTimes.get(table)) return runOnLatestSnapshot(source, sql, parameters, mode, table);
   try {
     return await source.execute(sql, parameters, { mode, [KEEP_SNAPSHOT]: true });
@@ -60,7 +59,7 @@ async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   }
 }
 
-/** Commits a write with `KEEP_SNAPSHOT`. */
+/** Commits a write without changing the snapshot that the application's later writes are checked against. */
 async function runSingleWrite(source, sql, parameters, mode, mayRunAgain) {
   const write = mayRunAgain && analyzeRepeatableWrite(sql);
   try {

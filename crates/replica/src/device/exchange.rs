@@ -96,8 +96,8 @@ impl Device {
         self.read_pattern.expects_read_after_write = true;
     }
 
-    /// Keeps the write `id` from causing a sync by its outcome, if it is `checked` and the device can
-    /// replay it. The next read syncs instead.
+    /// Keeps the write `id` from causing a sync by its outcome, unless it is `strict`, or `checked` and the
+    /// device cannot replay it. The next read syncs instead.
     pub fn omit_sync_of_write(&mut self, id: TransactionId) {
         self.ids_without_sync.retain(|id| self.state.find_entry(*id).is_some());
         self.ids_without_sync.push(id);
@@ -112,7 +112,8 @@ impl Device {
         let is_replayable = entry.mode == WriteMode::Checked
             && entry.is_recorded
             && !entry.footprint.has_placeholder;
-        is_replayable && self.ids_without_sync.contains(&entry.get_id())
+        (entry.mode == WriteMode::Script || is_replayable)
+            && self.ids_without_sync.contains(&entry.get_id())
     }
 
     /// Returns whether a commit needs a sync even if no read follows, so that offline reads can show it.

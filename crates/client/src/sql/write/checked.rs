@@ -93,7 +93,9 @@ impl Replica {
             // Their refusal would block this write, although it has read nothing of them.
             self.engine.wait_for_awaited_writes(|entry| entry.mode != WriteMode::Script)?;
             // The next checked write needs a snapshot that includes this one.
-            self.engine.lock().request_sync_with_write();
+            if !attempt.options.keeps_snapshot {
+                self.engine.lock().request_sync_with_write();
+            }
             let mut pending = self.run_attempt(script, &attempt)?;
             drop(writer);
             on_stored();
