@@ -55,13 +55,13 @@ A read that reaches a skipped leaf syncs. The commit "Complete a partial view by
 If the view is still partial, or the fetch fails, it syncs as before. An earlier trial fetched each write's pages and then the read's, and gained 6% of the runs.
 The cost is an older snapshot: a fifth more conflicts for the continuous writers.
 
-**The next commit removes it,** because two seeds of the simulation failed with it, and their causes are not known. Any change to the requests gives
-each seed another history, so both may be older bugs.
+**The next commit removes it,** because two seeds of the simulation failed with it. Both failures were later reproduced without it: they are older bugs.
+Any change to the requests gives each seed another history. The fetch has not been added again.
 
-| Workload, seed | Failure |
+| Workload, seed | Cause |
 | --- | --- |
-| `shared-tokens`, 20 of 48 | An offline write has a false conflict on a token of an R*Tree query. The token was read on snapshot 40 with seven own writes. One of those had inserted a row of the result, with a supplied id and a staged value, and had committed at LSN 43 |
-| `resolutions`, 13 of 24 | After the resolutions, a row of `setting` has 6 in a column where the merge of both devices has 7 |
+| `shared-tokens`, 20 of 48 | [K811](../bugs/bug-k811-rolled-back-delete-hides-origin-of-token-row.md), a false conflict after a rolled-back DELETE. The R*Tree, the supplied id and the staged value were wrong guesses |
+| `resolutions`, 13 of 24 | [K812](../bugs/bug-k812-theirs-drops-unlisted-columns-of-reinserted-row.md): `theirs` dropped an unlisted column of a row that was deleted and inserted again |
 
 ## Options that were not adopted
 | Option | Result |

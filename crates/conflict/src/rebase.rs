@@ -106,6 +106,8 @@ pub(super) struct Rebase<'a, 'b> {
     listed_keys: ListedKeys,
     /// The rows that both devices have inserted. No value of theirs is one that this device saw.
     colliding_keys: BTreeSet<Vec<u8>>,
+    /// The rows whose DELETE was left out by [`Resolution::KeepTheirs`].
+    undeleted_keys: BTreeSet<Vec<u8>>,
     /// The allocated rowids of the inserts that were left out.
     unused_rowids: BTreeSet<i64>,
     /// The keys that SQLite's own rule has assigned on the device, in the `strict` writes so far.
@@ -146,6 +148,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             renamed_keys,
             listed_keys: ListedKeys::default(),
             colliding_keys: BTreeSet::new(),
+            undeleted_keys: BTreeSet::new(),
             unused_rowids: BTreeSet::new(),
             assigned_rowids: BTreeSet::new(),
             discarded_cells,
@@ -347,10 +350,29 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 continue;
             }
             let is_colliding = self.colliding_keys.contains(&identity);
-            let Some(row) = edited.select_conflict(|name| is_colliding || is_overridden(name))
+            let Some(mut row) = edited.select_conflict(|name| is_colliding || is_overridden(name))
             else {
                 continue;
             };
+            let keeps_theirs =
+                listed.is_some_and(|it| *it.1 == Resolution::KeepTheirs && !it.0.is_replaced);
+            if keeps_theirs && edited.exists && row.is_deleted_by_me && !row.is_inserted_by_them {
+                self.undeleted_keys.insert(identity.clone());
+            }
+            // The insert collides only with the row whose DELETE was left out. It updates that row,
+            // except for the listed columns.
+            if self.undeleted_keys.contains(&identity)
+                && listed.is_some_and(|it| !it.0.is_deleted_by_me)
+                && edited.is_inserted
+                && !(is_colliding || edited.is_superseded)
+            {
+                row.is_inserted_by_them = false;
+                row.columns.retain(|column| {
+                    is_listed(&column.name)
+                        || edited.superseded_names.contains(&column.name)
+                        || edited.modified_names.contains(&column.name)
+                });
+            }
             self.colliding_keys.extend(row.is_inserted_by_them.then(|| identity.clone()));
             if self.has_applied_write
                 && row.is_deleted_by_them

@@ -98,6 +98,41 @@ fn edits_of_one_value_are_one_conflict_and_each_resolution_keeps_the_other_chang
 }
 
 #[test]
+fn row_that_is_deleted_and_inserted_again_keeps_its_unlisted_columns() {
+    const DELETE_SQL: &str = "DELETE FROM item WHERE id = 1";
+    const INSERT_SQL: &str = "INSERT INTO item VALUES (1, 9, 'mine')";
+    let upsert_sql = format!("{INSERT_SQL} ON CONFLICT DO UPDATE SET value = value + 1");
+    let sequences: [&[&str]; 4] = [
+        &[DELETE_SQL, INSERT_SQL],
+        &[DELETE_SQL, &upsert_sql],
+        &[DELETE_SQL, "INSERT INTO item VALUES (1, 8, 'mine')", "UPDATE item SET value = 9"],
+        &[DELETE_SQL, "INSERT INTO item VALUES (1, 8, 'first')", DELETE_SQL, INSERT_SQL],
+    ];
+    for key_type in ["INT", "INTEGER"] {
+        let schema_sql = format!(
+            "CREATE TABLE item (id {key_type} PRIMARY KEY, value, stamp);
+             INSERT INTO item VALUES (1, 6, 'base');"
+        );
+        for edits in sequences {
+            for (resolution, expected) in
+                [(Resolution::KeepTheirs, "9,theirs"), (Resolution::KeepMine, "9,mine")]
+            {
+                let rival_sql = "UPDATE item SET stamp = 'theirs'";
+                let (volume, device) = run_race(&schema_sql, WriteMode::Checked, edits, rival_sql);
+                device.resolve_conflict(&get_only_conflict(&device).token, &resolution).unwrap();
+                // The UPDATE has seen a replaced value in a row with a hidden rowid, as after a REPLACE.
+                if !device.sync().unwrap().refused.is_empty() {
+                    assert_eq!((key_type, edits.len()), ("INT", 3));
+                    resolve_and_sync(&device, &Resolution::KeepMine);
+                }
+                let found = volume.read_verified("SELECT value || ',' || stamp FROM item");
+                assert_eq!(found, expected.into(), "{key_type} {edits:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn keep_mine_never_overwrites_a_value_that_was_not_shown() {
     let edits = ["UPDATE job SET hours = hours + 2 WHERE id = 1"];
     let set_hours = |hours| format!("UPDATE job SET hours = {hours} WHERE id = 1");
