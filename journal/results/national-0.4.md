@@ -49,7 +49,7 @@ So a run is only as good as its worst VM. The later runs start with spare VMs, a
 
 ## The runs of commit `b893e608`
 
-[performance.md](../../docs/reference/performance.md#the-national-fleet) has the tables. The target, and all three failures at its peak, are missed.
+[The last section](#the-figures-of-release-040) has the tables. The target, and all three failures at its peak, are missed.
 
 **The machines.** Of 21 Zen 4 VMs with 8 cores, the two that compressed most in each zone became the servers. That did not help much: one of them lost 0.3 cores in
 that test, and 2 to 3 cores in the runs. So these figures are those of about 43 cores, unevenly spread. The MTU between machines was 60,000 bytes, and
@@ -113,3 +113,34 @@ and its lag had passed 85 s when the disk filled.
   and move the other shards, also through a busy neighbour to that one's neighbour.
 - **The idle cores.** Trace where requests wait on a saturated server. The wait for a home worker and the VMs' slow wake-ups are the suspects.
 - **Dedicated hosts,** to separate the product's miss from the hosts'. At 6.3 ms, 5,000 commits/s need 32 of the 48 cores, so the failure of a zone would be missed there too.
+
+## The figures of release 0.4.0
+| Each run continues on the same databases | Target | First | Second | Third, the worst |
+| --- | --- | --- | --- | --- |
+| Commits/s | 5,000 | 4,102 | 3,773 | 3,717 |
+| Of them to the largest database | 600 | 261 | 147 | 143 |
+| Wakes complete, largest database | 99.9% | 1.1% | 0.5% | 0.5% |
+| Wakes complete, other databases | 99.9% | 91.3% | 86.2% | 84.8% |
+| Median from wake to first acknowledgement, s | | 1.35 | 1.44 | 1.56 |
+| Unresolved writes, all to the largest database | 0 | 31,665 | 52,872 | 69,401 |
+| Server CPU per commit, ms | 4 | 6.3 | 6.6 | 7.2 |
+| Whole machines' CPU per commit, ms | | 7.5 | 7.9 | 8.6 |
+| Cores that the hosts withheld, of 48 | | 4.6 | 6.1 | 4.1 |
+
+With over 1% of the wakes failed, no p99 is finite. The target is 2 s to the first acknowledgement, or 4 s for a cold device, and 5 s to completion.
+Outside the server, a machine spends 0.55 ms per commit in these VMs' network tunnel, and 0.3 ms in kernel threads, mostly for virtual devices.
+
+Each pair of columns is one run. The servers first restart with empty caches, the kernel's too. Then the zone of the largest database's leader loses power,
+and later it is cut off. The target is 99% of the wakes, with a p99 of 3 s to the first acknowledgement. The smaller run has six 4-core servers, so half the load per core.
+
+| Wakes that begin | Scale 1: complete | p99, s | Scale 0.25: complete | p99, s |
+| --- | --- | --- | --- | --- |
+| In the first 45 s, with empty caches | 82% | Unbounded | 99.95% | 1.69 |
+| In 38 s without power | 58% | Unbounded | 99.04% | 4.35 |
+| In the 47 s after the restart | 71% | Unbounded | 99.96% | 1.90 |
+| In 38 s of the partition | 57% | Unbounded | 98.94% | 7.57 |
+| After the partition | 71% | Unbounded | 99.85% | 2.79 |
+
+The periods vary by up to 3 s between the runs. At scale 1, the four remaining servers committed 2,700 times a second, and 59,868 writes to the largest database stayed unresolved.
+At scale 0.25, none did. There, the power loss stopped that database for 0.95 s, and under half of its wakes completed during the outage. The other databases' p99 was at most 3.0 s.
+During the partition, the host withheld up to half of one remaining server's CPU time for 7 s.
