@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::message::{Body, Message, Reply};
 use crate::outbox::Outbox;
 use crate::wal::{GroupLog, Record, Wal};
-use crate::{GroupId, NodeId};
+use crate::{GroupId, Health, NodeId};
 
 pub(crate) struct Context<'a> {
     pub node_id: NodeId,
@@ -20,6 +20,7 @@ pub(crate) struct Context<'a> {
     pub synced_sequence: u64,
     /// Whether the node is about to stop, and so accepts no leadership.
     pub is_releasing_leadership: bool,
+    pub health: Health,
     pub wal: &'a Wal,
     pub outbox: &'a mut Outbox,
 }

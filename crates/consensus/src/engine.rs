@@ -24,7 +24,7 @@ use crate::replica::GroupReplica;
 use crate::running::RunningReplica;
 use crate::shared::SharedReplica;
 use crate::wal::Wal;
-use crate::{BoxError, Error, GroupId, NodeId};
+use crate::{BoxError, Error, GroupId, Health, NodeId};
 
 /// The number of ticks without a write after which the log syncs an empty frame. A stalled disk
 /// must be noticed, and its voters demoted, before a peer's recovery needs their reports.
@@ -55,6 +55,8 @@ struct Environment {
     outbox: Outbox,
     now: Instant,
     synced_sequence: u64,
+    /// That of the application at the last tick.
+    health: Health,
 }
 
 impl Environment {
@@ -66,6 +68,7 @@ impl Environment {
             heartbeat_interval: self.heartbeat_interval,
             synced_sequence: self.synced_sequence,
             is_releasing_leadership: self.inbox.is_releasing_leadership.load(Ordering::Relaxed),
+            health: self.health,
             wal: &self.wal,
             outbox: &mut self.outbox,
         }
@@ -113,6 +116,7 @@ impl Engine {
                 outbox,
                 now,
                 synced_sequence,
+                health: Health::Unknown,
             },
             replicas: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -192,6 +196,7 @@ impl Engine {
         self.environment.outbox.get_peer(batch.sender);
         let link = self.links.entry(batch.sender).or_default();
         link.open_response(batch.response, sequence, self.environment.now);
+        link.schedule_probe(self.environment.now, self.environment.heartbeat_interval);
         Ok(())
     }
 
@@ -232,6 +237,7 @@ impl Engine {
     ) -> Result<(), Error> {
         let link = self.links.entry(target).or_default();
         link.is_batch_in_flight = false;
+        self.environment.outbox.get_peer(target).is_unreachable = replies.is_none();
         if let Some(replies) = replies {
             return self.handle_messages(target, replies);
         }
@@ -290,6 +296,7 @@ impl Engine {
         }
         if is_tick {
             self.tick_time = now + self.environment.heartbeat_interval;
+            self.environment.health = *self.environment.inbox.health.lock();
             self.idle_disk_ticks = self.idle_disk_ticks.saturating_add(1);
             let Environment { wal, synced_sequence, .. } = &self.environment;
             if self.idle_disk_ticks >= DISK_PROBE_TICKS
@@ -400,8 +407,8 @@ impl Engine {
                     batch.add_message(context.build_message(request.into(), has_peer_incarnations));
                 }
             }
-            if !batch.messages.is_empty() {
-                link.is_batch_in_flight = true;
+            if !batch.messages.is_empty() || link.is_probe_due {
+                link.record_batch(now);
                 effects.batches.push((target, batch.messages));
             }
         }

@@ -27,8 +27,8 @@ use crate::shared::SharedReplica;
 use crate::state_transfer::{LargeState, StateRequest};
 use crate::wal::{HardState, Record, Wal};
 use crate::{
-    Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, LogPosition, Network,
-    NodeId, StateMachine, SyncStatistics,
+    Disk, Error, Group, GroupHandle, GroupId, GroupOptions, Health, HostConfig, LogPosition,
+    Network, NodeId, StateMachine, SyncStatistics,
 };
 
 /// Timers have this resolution.
@@ -75,6 +75,7 @@ impl Host {
         }
         let wal = Arc::new(Wal::open(node_id, disk, config.segment_bytes).await?);
         let (inbox, failure) = (Arc::<Inbox>::default(), watch::Sender::new(None));
+        *inbox.health.lock() = Health::Healthy;
         let driver = Driver {
             node_id,
             config: config.clone(),
@@ -124,6 +125,17 @@ impl Host {
     /// Sets whether this node passes on its leaderships and accepts none, because it cannot serve.
     pub fn set_declining_leadership(&self, is_declining: bool) {
         self.0.shared.inbox.is_releasing_leadership.store(is_declining, Ordering::Relaxed);
+    }
+
+    /// Sets whether the application could serve as a leader. The host itself notices a stalled log,
+    /// and peers that cannot reach it. The initial value is [`Health::Healthy`].
+    pub fn set_health(&self, health: Health) {
+        *self.0.shared.inbox.health.lock() = health;
+    }
+
+    /// Returns the value of [`Self::set_health`].
+    pub fn get_health(&self) -> Health {
+        *self.0.shared.inbox.health.lock()
     }
 
     /// Sets whether the machine is short of CPU. If so, commands wait up to 64 ms for their entry

@@ -10,7 +10,7 @@ use crate::message::Message;
 use crate::proposal::Demand;
 use crate::replica::GroupReplica;
 use crate::running::Operation;
-use crate::{GroupId, NodeId};
+use crate::{GroupId, Health, NodeId};
 
 /// The number of waiting events from which peers' batches are refused. Each peer sends one at a
 /// time, and each other event has a caller that waits for it.
@@ -47,6 +47,7 @@ pub(crate) struct Inbox {
     pub wakeup: Notify,
     pub is_busy: AtomicBool,
     pub is_releasing_leadership: AtomicBool,
+    pub health: Mutex<Health>,
     /// The number of commands that fill an entry. The driver sets it.
     pub full_batch_size: AtomicUsize,
 }

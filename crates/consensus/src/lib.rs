@@ -66,6 +66,6 @@ pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use sync_record::SyncRecord;
 pub use thread::ConsensusThread;
 pub use types::{
-    GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId, RecoveryBlocker,
+    GroupId, GroupMetrics, GroupStatus, Health, LogPosition, Membership, NodeId, RecoveryBlocker,
     SyncStatistics,
 };

@@ -16,6 +16,9 @@ use crate::{GroupId, NodeId};
 
 /// How long a response waits for the fsync. The peer sends no other batch meanwhile.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(10);
+/// After this many heartbeat intervals without a batch to a peer that sends some, an empty one
+/// checks that the peer accepts requests.
+const PROBE_INTERVALS: u32 = 10;
 
 struct OpenResponse {
     sender: oneshot::Sender<Bytes>,
@@ -29,6 +32,10 @@ pub(crate) struct Link {
     pub is_batch_in_flight: bool,
     /// After a failure, no batch leaves before this time.
     pub retry_time: Option<Instant>,
+    /// Whether the next batch leaves even if it is empty.
+    pub is_probe_due: bool,
+    /// When the last batch left.
+    send_time: Option<Instant>,
     response: Option<OpenResponse>,
     /// The group that adds its entries first, so that a full batch starves none.
     first_group_id: GroupId,
@@ -39,6 +46,16 @@ impl Link {
     pub fn open_response(&mut self, sender: oneshot::Sender<Bytes>, sequence: u64, now: Instant) {
         let deadline = now + RESPONSE_TIMEOUT;
         self.response = Some(OpenResponse { sender, sequence, deadline });
+    }
+
+    /// Handles the arrival of a batch from the peer.
+    pub fn schedule_probe(&mut self, now: Instant, heartbeat_interval: Duration) {
+        let send_time = *self.send_time.get_or_insert(now);
+        self.is_probe_due |= now >= send_time + heartbeat_interval * PROBE_INTERVALS;
+    }
+
+    pub fn record_batch(&mut self, now: Instant) {
+        (self.is_batch_in_flight, self.is_probe_due, self.send_time) = (true, false, Some(now));
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Entry, LogId, Snapshot, Vote};
 use crate::incarnation::{Incarnation, Incarnations};
 use crate::report::Report;
-use crate::{DiskPressure, Error, GroupId, NodeId};
+use crate::{DiskPressure, Error, GroupId, Health, NodeId};
 
 const PROTOCOL_VERSION: u8 = 4;
 /// The size at which a batch stops taking log entries.
@@ -68,6 +68,11 @@ pub(crate) enum Reply {
         synced_end: u64,
         #[serde(with = "Optional::<2>")]
         disk_pressure: DiskPressure,
+        #[serde(with = "Optional::<3>")]
+        health: Health,
+        /// The follower's last batch to the leader's node has failed.
+        #[serde(with = "Optional::<4>")]
+        is_leader_unreachable: bool,
     },
     /// The follower lacks the previous entry. No entry after `hint` can equal the leader's.
     Conflict {

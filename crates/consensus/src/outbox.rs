@@ -20,6 +20,8 @@ pub(crate) struct PeerOutbox {
     pub large_replies: VecDeque<Message>,
     /// The groups whose leader may have an append for the peer.
     pub append_groups: BTreeSet<GroupId>,
+    /// Whether the last batch to the peer has failed.
+    pub is_unreachable: bool,
 }
 
 #[derive(Default)]

@@ -275,6 +275,7 @@ impl RunningReplica {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.raft.handle_leader_tick(context);
+        self.raft.check_handover(context, || self.shared.rank_voters());
         self.purge_log(context);
         if let Some((leader, _)) = self.raft.get_followed_leader() {
             let standby = self.shared.rank_voters().into_iter().find(|node_id| *node_id != leader);
@@ -314,6 +315,7 @@ impl RunningReplica {
 
     /// Offers leadership to the voters that rank above this node, or to any if this node is about to stop.
     /// A busy group waits while a member that ranks above this node warms up, so that it moves only once.
+    /// A voter that cannot serve gets no offer.
     fn balance_leadership(&mut self, context: &Context) {
         let applied_end = self.get_applied_end();
         let is_busy = applied_end
@@ -324,6 +326,9 @@ impl RunningReplica {
             context.is_releasing_leadership || (is_settled && *target != context.node_id)
         };
         for target in self.shared.rank_members().into_iter().take_while(is_candidate) {
+            if !context.is_releasing_leadership && self.raft.has_failed_follower(target) {
+                continue;
+            }
             if is_busy && !context.is_releasing_leadership && self.raft.is_warming_up(target) {
                 return;
             }

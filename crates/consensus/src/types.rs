@@ -58,6 +58,20 @@ pub struct GroupStatus {
     pub recovery_blocker: Option<RecoveryBlocker>,
 }
 
+/// Whether a node could serve as a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// The node has not reported it. A node of 0.4.0 never does.
+    #[default]
+    Unknown,
+    /// It could.
+    Healthy,
+    /// It may have a fault. It keeps its leaderships, and replaces no failed leader.
+    Degraded,
+    /// It could not. It passes each leadership to a voter that stays healthy, and gets none back.
+    Failed,
+}
+
 /// What keeps a replica from completing its recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryBlocker {

@@ -237,13 +237,14 @@ fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<S
         }
         _ => false,
     };
-    (status.is_serving || (has_snapshot() && is_current_follower(&shard))).then_some(shard)
+    (status.is_serving || (has_snapshot() && is_current_follower(node, &shard))).then_some(shard)
 }
 
 /// Returns whether `shard` may serve a read of a snapshot that it has applied.
-pub fn is_current_follower(shard: &Shard) -> bool {
+pub fn is_current_follower(node: &Node, shard: &Shard) -> bool {
     let contact_time = shard.get_group().get_last_contact_time();
     shard.get_status().is_recovered
+        && node.topology.directory.has_newest_topology()
         && contact_time.is_some_and(|time| time.elapsed() < FOLLOWER_CONTACT_TIMEOUT)
 }
 

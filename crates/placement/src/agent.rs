@@ -160,6 +160,7 @@ impl Agent {
                         assignment,
                         is_confirmed,
                         timeout,
+                        self.host.get_stall_duration(),
                     )
                     .await
                 }

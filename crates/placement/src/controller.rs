@@ -289,7 +289,10 @@ impl Controller {
                 let leaders = next.groups.keys().filter_map(find_leader).collect();
                 let usable_nodes = status.nodes.into_iter().filter(|(id, node)| {
                     let is_recovered = node.replicas.values().all(|it| it.status.is_recovered);
-                    node.is_live && is_recovered && active_nodes.contains(id)
+                    node.is_live
+                        && is_recovered
+                        && !node.load.has_failed
+                        && active_nodes.contains(id)
                 });
                 let loads = usable_nodes.map(|(id, node)| (id, node.load)).collect();
                 self.load_balancer.lock().move_leaders(&mut next, &loads, &leaders, Instant::now());

@@ -23,6 +23,8 @@ pub struct Directory {
     /// A peer is removed from these when it reports new addresses.
     configured_nodes: Mutex<BTreeMap<NodeId, NodeAddress>>,
     topology: watch::Sender<Arc<Topology>>,
+    /// The highest topology version in a peer's request, and the last peer that has sent it.
+    pub(crate) newest_peer: watch::Sender<(u64, NodeId)>,
     log: OnceLock<LogIdentity>,
     pub(crate) max_cluster_version: u32,
     /// Why the node must stop.
@@ -66,6 +68,7 @@ impl Directory {
             configured_nodes: Mutex::new(
                 configured_nodes.iter().map(|it| (it.id, it.clone())).collect(),
             ),
+            newest_peer: watch::Sender::default(),
             log: OnceLock::new(),
             topology: watch::Sender::new(Arc::new(topology.unwrap_or_default())),
             max_cluster_version,
@@ -124,6 +127,21 @@ impl Directory {
     /// Returns whether this node may write the fields that the cluster version `version` has added.
     pub fn has_cluster_version(&self, version: u32) -> bool {
         self.topology.borrow().cluster_version >= version
+    }
+
+    /// Returns whether no peer is known to have a newer topology, which may revoke a device.
+    pub fn has_newest_topology(&self) -> bool {
+        let peer_version = self.newest_peer.borrow().0;
+        self.topology.borrow().version >= peer_version
+    }
+
+    /// Records that the topology of `node_id` has `version`, which is above this node's.
+    pub(crate) fn record_peer_version(&self, node_id: NodeId, version: u64) {
+        self.newest_peer.send_if_modified(|newest| {
+            let is_newest = version >= newest.0;
+            *newest = if is_newest { (version, node_id) } else { *newest };
+            is_newest
+        });
     }
 
     /// Watches the topology.

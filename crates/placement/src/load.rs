@@ -36,6 +36,9 @@ pub struct NodeLoad {
     /// The part of `utilization` that a hypervisor withholds.
     #[serde(default, with = "Optional::<6>")]
     pub withheld_utilization: f64,
+    /// Whether the node could not serve as a leader, whatever its load.
+    #[serde(default, with = "Optional::<7>")]
+    pub has_failed: bool,
 }
 
 /// The CPU time that a node has spent on requests, since any fixed instant.
@@ -109,6 +112,7 @@ impl LoadMeter {
                 shard_utilizations: shard_utilizations.collect(),
                 processor_count,
                 withheld_utilization: smooth_rate(self.load.withheld_utilization, withheld_seconds),
+                has_failed: false,
             };
         }
         self.previous = Some(sample);

@@ -20,6 +20,8 @@ const MAX_PROMOTION_LAG: u64 = 64;
 /// How long a learner may have been silent when it becomes a voter. A dead learner of an idle
 /// group does not lag.
 const MAX_PROMOTION_SILENCE: Duration = Duration::from_millis(500);
+/// A voter that has been silent, or whose disk has stalled, for this long may not commit a demotion.
+const MAX_COMMITTER_SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Eq)]
 enum Step {
@@ -48,6 +50,8 @@ struct Situation<'a> {
     /// Whether `assignment` is known to be the newest. Only then do replicas join or leave.
     is_confirmed: bool,
     demotion_timeout: Duration,
+    /// For how long the leader's disk has stalled.
+    stall_duration: Duration,
 }
 
 impl Situation<'_> {
@@ -59,6 +63,17 @@ impl Situation<'_> {
         let matched_index = self.metrics.matched_indexes.get(node_id);
         matched_index.is_some_and(|index| index + MAX_PROMOTION_LAG >= self.metrics.last_log_index)
             && self.get_silence(node_id) < MAX_PROMOTION_SILENCE.min(self.demotion_timeout)
+    }
+
+    /// Returns whether the voters other than `node_id` can commit. A demotion would otherwise stay
+    /// joint, and the group would need the stalled voter even after `node_id` has returned.
+    fn can_commit_without(&self, node_id: NodeId) -> bool {
+        let remaining_voters = &self.membership.voters - &[node_id].into();
+        let can_commit = |id: &&NodeId| match **id == self.leader {
+            true => self.stall_duration < MAX_COMMITTER_SILENCE,
+            false => self.get_silence(id) < MAX_COMMITTER_SILENCE,
+        };
+        2 * remaining_voters.iter().filter(can_commit).count() > remaining_voters.len()
     }
 
     /// Returns whether `node_id` may vote beside `voters`.
@@ -122,7 +137,8 @@ impl Situation<'_> {
         // A demotion during a joint change would keep all other voters of both sets.
         let may_demote = voters.len() > MIN_VOTER_COUNT && (!is_joint || merged_voters == *voters);
         let silent_voter = voters.iter().find(|id| self.get_silence(id) >= self.demotion_timeout);
-        let silent_voter = silent_voter.copied().filter(|_| may_demote);
+        let silent_voter =
+            silent_voter.copied().filter(|id| may_demote && self.can_commit_without(*id));
         // `cluster recover` lets any learner replace one of two voters.
         let remaining_voters = voters - &BTreeSet::from_iter(silent_voter);
         let may_learn = |node_id: &&NodeId| {
@@ -163,6 +179,7 @@ pub(crate) async fn advance_membership(
     assignment: &Assignment,
     is_confirmed: bool,
     demotion_timeout: Duration,
+    stall_duration: Duration,
 ) -> Result<(), Error> {
     let status = group.get_status();
     if !status.is_serving || !status.membership.is_committed {
@@ -177,6 +194,7 @@ pub(crate) async fn advance_membership(
         assignment,
         is_confirmed,
         demotion_timeout,
+        stall_duration,
     };
     let Some(step) = situation.select_step() else { return Ok(()) };
     tracing::info!(group_id = group.get_group_id(), ?step, "changing the membership");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_consensus::NodeId;
-use lazypage_core::format::{Input, append_value};
+use lazypage_core::format::{Input, Optional, append_value};
 use serde::{Deserialize, Serialize};
 
 use crate::format::decode_value;
@@ -36,6 +36,9 @@ struct Trailer {
     have_stored_id: [Option<bool>; 2],
     /// That of the sender's topology, so the request has no field of a later version.
     cluster_version: u32,
+    /// That of the sender's topology. It is 0 from a node of 0.4.0.
+    #[serde(with = "Optional::<10>")]
+    topology_version: u64,
 }
 
 fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
@@ -102,6 +105,7 @@ impl PeerGuard {
             target_bootstrap_id: bootstrap_ids.get(&target_id).copied().flatten(),
             have_stored_id: [sender_id, target_id].map(has_stored_id),
             cluster_version: topology.cluster_version,
+            topology_version: topology.version,
         }
     }
 
@@ -166,6 +170,9 @@ impl PeerGuard {
             && !is_heartbeat(request)
         {
             return Err(format!("node {node_id} knows node {sender_id} at another address"));
+        }
+        if trailer.topology_version > expected.topology_version && expected.cluster_id.is_some() {
+            self.directory.record_peer_version(*sender_id, trailer.topology_version);
         }
         Ok((*sender_id, message.slice_ref(request)))
     }

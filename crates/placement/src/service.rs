@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lazypage_consensus::{
-    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Membership, Network, NodeId,
+    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Health, Host, Membership, Network,
+    NodeId,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -27,6 +28,8 @@ use crate::{
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping node waits for demotions. It covers an election and the hastened timeout.
 const STOP_DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A node whose log has stalled for this long sends no report, and so counts as not running.
+const MAX_ANSWERING_STALL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The owner of the node's shard replicas.
@@ -109,6 +112,7 @@ impl Placement {
                 running.reconcile_replicas(),
                 running.run_planner(),
                 running.save_topologies(),
+                running.fetch_topologies(),
             );
         });
         Ok(Self(service))
@@ -272,7 +276,11 @@ impl Service {
                 if let Operation::DeclareNodesLost(node_ids) = &request.operation {
                     replicas.values().for_each(|group| group.declare_nodes_lost(node_ids.clone()));
                 }
-                Outcome::Replicas(replicas.iter().map(|(id, it)| (*id, it.get_status())).collect())
+                let statuses = replicas.iter().map(|(id, it)| (*id, it.get_status()));
+                match self.agent.host.get_stall_duration() < MAX_ANSWERING_STALL {
+                    true => Outcome::Replicas(statuses.collect()),
+                    false => Outcome::Failed(Error::Unavailable("its log has stalled".into())),
+                }
             }
             (_, Some(controller)) => controller.handle_request(request).await,
             (_, None) => Outcome::NotLeader(self.controller_hint.lock().0),
@@ -392,7 +400,7 @@ impl Service {
         loop {
             let reports = self.agent.build_reports();
             let shards = reports.range(..METADATA_GROUP_ID);
-            let load = load_meter.record_sample(LoadSample {
+            let mut load = load_meter.record_sample(LoadSample {
                 time: Instant::now(),
                 busy_time: self.agent.shard_host.read_busy_time(),
                 is_saturated: self.is_saturated.load(Relaxed),
@@ -400,6 +408,7 @@ impl Service {
                 command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
                 cpu_times: self.agent.shard_host.read_request_cpu_times(),
             });
+            load.has_failed = self.agent.host.get_health() == Health::Failed;
             self.agent.host.set_busy(load.utilization >= HIGH_UTILIZATION);
             let address = self.agent.address.clone();
             let heartbeat = Operation::Heartbeat { address, bootstrap_id, replicas: reports, load };
@@ -447,6 +456,25 @@ impl Service {
                 && let Err(error) = controller.run_planner().await
             {
                 tracing::info!(%error, "cannot commit the next topology; retrying");
+            }
+        }
+    }
+
+    /// Fetches a newer topology from the peer that has it, since the controller may be unreachable.
+    async fn fetch_topologies(&self) {
+        let directory = &self.agent.directory;
+        let mut newest_peer = directory.newest_peer.subscribe();
+        loop {
+            let (_, node_id) = *newest_peer.borrow_and_update();
+            if directory.has_newest_topology() {
+                let _ = newest_peer.changed().await;
+                continue;
+            }
+            let interval = self.agent.config.heartbeat_interval;
+            let call = self.call_node(node_id, Operation::GetReplicaStatus(METADATA_GROUP_ID));
+            let _ = timeout(interval, call).await;
+            if !directory.has_newest_topology() {
+                sleep(interval / 2).await;
             }
         }
     }

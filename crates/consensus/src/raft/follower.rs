@@ -125,8 +125,14 @@ impl Raft {
         if let Some((leader, _)) = self.get_followed_leader() {
             let id = RequestId { term: self.vote.term, serial: self.accepted.serial };
             let synced_end = self.accepted.synced_end;
-            let disk_pressure = context.wal.get_disk_pressure();
-            context.send_message(leader, Reply::Appended { id, synced_end, disk_pressure });
+            let reply = Reply::Appended {
+                id,
+                synced_end,
+                disk_pressure: context.wal.get_disk_pressure(),
+                health: self.compute_reported_health(context),
+                is_leader_unreachable: context.outbox.get_peer(leader).is_unreachable,
+            };
+            context.send_message(leader, reply);
             if let tick_count @ MIN_REPORTED_STALL_TICKS.. = context.count_stalled_ticks() {
                 context.send_message(leader, Reply::DiskStalled(tick_count));
             }

@@ -121,23 +121,23 @@ impl Raft {
         request
     }
 
+    /// Returns the progress of `sender` if the reply counts.
     pub(super) fn handle_acknowledgement(
         &mut self,
         context: &mut Context,
         sender: NodeId,
         id: RequestId,
         synced_end: u64,
-        disk_pressure: DiskPressure,
-    ) {
+    ) -> Option<&mut Progress> {
         let is_within_log = synced_end <= self.accepted.end;
-        let Some(leader) = self.leader.as_mut().filter(|_| is_within_log) else { return };
-        let Some(progress) = leader.admit_reply(self.vote.term, sender, id) else { return };
+        let leader = self.leader.as_mut().filter(|_| is_within_log)?;
+        let progress = leader.admit_reply(self.vote.term, sender, id)?;
         progress.handle_acknowledgement(synced_end);
-        progress.disk_pressure = disk_pressure;
         if context.read_log(|log| progress.has_sendable_entries(log)) {
             context.request_append(sender);
         }
         self.advance_commit();
+        self.leader.as_mut()?.followers.get_mut(&sender)
     }
 
     pub(super) fn handle_conflict(

@@ -5,6 +5,7 @@
 
 mod election;
 mod follower;
+mod handover;
 mod leader;
 mod progress;
 mod state;
@@ -49,8 +50,11 @@ impl Raft {
         reply: Reply,
     ) -> Result<(), Error> {
         match reply {
-            Reply::Appended { id, synced_end, disk_pressure } => {
-                self.handle_acknowledgement(context, sender, id, synced_end, disk_pressure);
+            Reply::Appended { id, synced_end, disk_pressure, health, is_leader_unreachable } => {
+                if let Some(progress) = self.handle_acknowledgement(context, sender, id, synced_end)
+                {
+                    progress.record_condition(disk_pressure, health, is_leader_unreachable);
+                }
             }
             Reply::DiskStalled(tick_count) => self.handle_follower_stall(sender, tick_count),
             Reply::Conflict { id, hint } => self.handle_conflict(context, sender, id, hint),

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::DiskPressure;
 use crate::entry::{Entry, LogId};
 use crate::message::{Append, Request, RequestId};
 use crate::wal::GroupLog;
+use crate::{DiskPressure, Health};
 
 /// The size of the unacknowledged entries at which no more are sent.
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
@@ -42,6 +42,10 @@ pub(super) struct Progress {
     pub stalled_ticks: u32,
     /// That of the follower's disk at its last acknowledgement.
     pub disk_pressure: DiskPressure,
+    pub health: Health,
+    pub is_leader_unreachable: bool,
+    /// The number of consecutive ticks in which the follower was healthy, and the leader had failed.
+    pub healthier_ticks: u32,
     pub is_heartbeat_due: bool,
     sent_committed_end: u64,
 }
@@ -96,6 +100,21 @@ impl Progress {
         while let Some((_, byte_count)) = self.in_flight.pop_front_if(|it| it.0 <= synced_end) {
             self.in_flight_bytes -= byte_count;
         }
+    }
+
+    /// Records what an acknowledgement reports. A node that has failed warms up afterwards, so that a
+    /// busy group does not follow a fault that comes and goes.
+    pub fn record_condition(
+        &mut self,
+        disk_pressure: DiskPressure,
+        health: Health,
+        is_leader_unreachable: bool,
+    ) {
+        if self.health == Health::Failed && health != Health::Failed {
+            self.start_warm_up();
+        }
+        (self.disk_pressure, self.health) = (disk_pressure, health);
+        self.is_leader_unreachable = is_leader_unreachable;
     }
 
     /// Continues after `candidate`, the last entry that the follower may share with the leader.

@@ -23,6 +23,7 @@ async fn run_follower(test: impl FnOnce(&mut Raft, &mut Context)) {
         heartbeat_interval: Duration::from_millis(100),
         synced_sequence: 0,
         is_releasing_leadership: false,
+        health: crate::Health::Healthy,
         wal: &Wal::open(1, MemoryDisk::new(0).open_handle(), 1 << 20).await.unwrap(),
         outbox: &mut Outbox::default(),
     };
@@ -52,6 +53,11 @@ fn sync_log(raft: &mut Raft, context: &mut Context) {
     raft.handle_sync(context);
 }
 
+fn build_acknowledgement(id: RequestId, synced_end: u64) -> Reply {
+    let (disk_pressure, health, is_leader_unreachable) = Default::default();
+    Reply::Appended { id, synced_end, disk_pressure, health, is_leader_unreachable }
+}
+
 fn send_append(raft: &mut Raft, context: &mut Context, target: NodeId) -> RequestId {
     match raft.build_append(context, target, usize::MAX) {
         Some(Request::Append(append)) => append.id,
@@ -64,12 +70,7 @@ async fn majority_does_not_commit_an_entry_of_an_earlier_term() {
     run_leader(|raft, context| {
         let id = send_append(raft, context, 2);
         for (synced_end, expected_end) in [(2, 0), (4, 0), (3, 3)] {
-            raft.handle_reply(
-                context,
-                2,
-                Reply::Appended { id, synced_end, disk_pressure: Default::default() },
-            )
-            .unwrap();
+            raft.handle_reply(context, 2, build_acknowledgement(id, synced_end)).unwrap();
             assert_eq!(raft.get_committed_end(), expected_end);
         }
     })
@@ -81,27 +82,12 @@ async fn acknowledgement_is_either_reported_or_ignored() {
     run_leader(|raft, context| {
         let id = send_append(raft, context, 2);
         assert_eq!(raft.fence_follower(context, 3), None);
-        raft.handle_reply(
-            context,
-            2,
-            Reply::Appended { id, synced_end: 3, disk_pressure: Default::default() },
-        )
-        .unwrap();
+        raft.handle_reply(context, 2, build_acknowledgement(id, 3)).unwrap();
         let log_ids = [(); 2].map(|()| raft.append_entry(context, EntryPayload::Blank));
         let id = send_append(raft, context, 2);
-        raft.handle_reply(
-            context,
-            2,
-            Reply::Appended { id, synced_end: 4, disk_pressure: Default::default() },
-        )
-        .unwrap();
+        raft.handle_reply(context, 2, build_acknowledgement(id, 4)).unwrap();
         assert_eq!(raft.fence_follower(context, 2), Some(log_ids[0]));
-        raft.handle_reply(
-            context,
-            2,
-            Reply::Appended { id, synced_end: 5, disk_pressure: Default::default() },
-        )
-        .unwrap();
+        raft.handle_reply(context, 2, build_acknowledgement(id, 5)).unwrap();
         sync_log(raft, context);
         assert_eq!(raft.get_committed_end(), 4);
     })
@@ -115,12 +101,7 @@ async fn read_is_confirmed_only_by_a_reply_to_a_later_request() {
         let serial = raft.start_read(context).unwrap();
         let later_id = send_append(raft, context, 2);
         for (id, is_confirmed) in [(earlier_id, false), (later_id, true)] {
-            raft.handle_reply(
-                context,
-                2,
-                Reply::Appended { id, synced_end: 3, disk_pressure: Default::default() },
-            )
-            .unwrap();
+            raft.handle_reply(context, 2, build_acknowledgement(id, 3)).unwrap();
             assert_eq!(raft.is_read_confirmed(serial), is_confirmed);
         }
     })

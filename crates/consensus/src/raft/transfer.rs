@@ -32,19 +32,34 @@ impl Raft {
         matches!(phase, Some(TransferPhase::Draining | TransferPhase::Requested))
     }
 
-    /// Offers leadership to `target`, if it is an up-to-date voter and no transfer is in progress.
-    pub fn offer_leadership(&mut self, context: &Context, target: NodeId) {
-        let Some(leader) = self.leader.as_mut().filter(|it| it.transfer.is_none()) else { return };
-        let is_ready = leader.followers.get(&target).is_some_and(|progress| {
+    fn is_up_to_date_voter(&self, node_id: NodeId) -> bool {
+        let follower = self.leader.as_ref().and_then(|leader| leader.followers.get(&node_id));
+        follower.is_some_and(|progress| {
             !progress.is_probing
                 && progress.silent_ticks <= HEARTBEAT_TICKS
                 && progress.matched_end + MAX_TRANSFER_LAG >= self.accepted.end
-        });
-        if is_ready && self.membership.configuration.is_voter(target) {
+        }) && self.membership.configuration.is_voter(node_id)
+    }
+
+    /// Offers leadership to `target`, if it is an up-to-date voter and no transfer is in progress.
+    pub fn offer_leadership(&mut self, context: &Context, target: NodeId) {
+        let is_ready = !self.has_transfer() && self.is_up_to_date_voter(target);
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_ready) {
             let phase = TransferPhase::Syncing(context.wal.get_written_sequence());
             let remaining_ticks = LEADER_SYNC_TIMEOUT_TICKS;
             leader.transfer = Some(Transfer { target, phase, remaining_ticks });
         }
+    }
+
+    /// Starts a transfer without an offer, which needs this node's disk and a request to this node.
+    /// Returns false unless `target` is an up-to-date voter and writes are not yet paused.
+    pub(super) fn start_draining(&mut self, target: NodeId) -> bool {
+        let is_ready = !self.is_paused() && self.is_up_to_date_voter(target);
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_ready) {
+            let (phase, remaining_ticks) = (TransferPhase::Draining, TRANSFER_TIMEOUT_TICKS);
+            leader.transfer = Some(Transfer { target, phase, remaining_ticks });
+        }
+        is_ready
     }
 
     pub(super) fn handle_offer_reply(&mut self, id: RequestId, is_accepted: bool) {

@@ -30,6 +30,7 @@ fn select_step(
         assignment: &Assignment { replicas: [1, 2, 3].into(), ..Default::default() },
         is_confirmed,
         demotion_timeout,
+        stall_duration: Duration::ZERO,
     }
     .select_step()
 }
@@ -114,6 +115,7 @@ impl GroupModel {
             assignment,
             is_confirmed,
             demotion_timeout,
+            stall_duration: Duration::ZERO,
         };
         let target = match situation.select_step() {
             None => return,
@@ -169,5 +171,27 @@ proptest! {
             group.take_step((&topology, &assignment), leader, 0, true);
         }
         prop_assert!(is_settled(&group.describe_membership(), &assignment), "{group:?} {assignment:?}");
+    }
+}
+
+#[test]
+fn voter_is_demoted_only_if_the_others_can_commit() {
+    let voters = BTreeSet::from([1, 2, 3]);
+    for (stall_seconds, other_seconds, is_demoted) in [(0, 0, true), (1, 0, false), (0, 3, false)] {
+        let silences = [(2, other_seconds), (3, 5)];
+        let situation = Situation {
+            leader: 1,
+            membership: &Membership { voters: voters.clone(), ..Default::default() },
+            metrics: &GroupMetrics {
+                silence_durations: silences.map(|(id, it)| (id, Duration::from_secs(it))).into(),
+                ..Default::default()
+            },
+            topology: &Topology::default(),
+            assignment: &Assignment { replicas: voters.clone(), ..Default::default() },
+            is_confirmed: true,
+            demotion_timeout: Duration::from_secs(5),
+            stall_duration: Duration::from_secs(stall_seconds),
+        };
+        assert_eq!(situation.select_step(), is_demoted.then_some(Step::DemoteVoter(3)));
     }
 }

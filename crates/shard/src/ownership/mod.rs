@@ -26,7 +26,7 @@ use std::{
 };
 
 pub(crate) use claims::Claimable;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use lazypage_core::{Error, Result, UploadPriority, bail, error};
 use lazypage_layers::{ObjectId, PendingPuts, create_object};
 pub use metadata::ClusterMetadata;
@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use takeover::Takeover;
 use tokio::{
     sync::{OnceCell, SetOnce},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -51,6 +51,9 @@ const RECORD_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "owner record";
 /// How often each node reads the owner and answers challenges.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// How often each node checks that object storage answers. It is well below the time for which a
+/// failed leader waits, so that its followers notice a shared outage first.
+const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 /// The poll interval until object storage has answered once.
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a takeover waits for a running owner's answer.
@@ -143,6 +146,7 @@ struct Shared {
     /// Whether another cluster was the owner after this one had chosen its claim.
     is_superseded: AtomicBool,
     probe: Mutex<FaultTracker>,
+    unanswered_probe_time: Mutex<Option<Instant>>,
     pending_puts: PendingPuts<Path>,
 }
 
@@ -172,6 +176,7 @@ impl Ownership {
             missing_claim: OnceLock::new(),
             is_superseded: AtomicBool::new(false),
             probe: Mutex::default(),
+            unanswered_probe_time: Mutex::default(),
             pending_puts: PendingPuts::default(),
         }))
     }
@@ -203,21 +208,45 @@ impl Ownership {
         tokio::join!(follow_owner, confirm_start, self.run_probe_loop());
     }
 
+    /// A probe starts even while earlier ones wait, so all nodes notice the end of an outage within
+    /// [`PROBE_INTERVAL`].
     async fn run_probe_loop(&self) {
-        let mut has_succeeded = false;
+        let (mut probes, mut next_time, mut has_succeeded) =
+            (FuturesUnordered::new(), Instant::now(), false);
         loop {
-            let result = match timeout(POLL_TIMEOUT, self.0.store.get(&get_record_path(0))).await {
-                Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => Ok(()),
-                Ok(Err(cause)) => Err(convert_storage_error(cause)),
-                Err(_) => Err(error!(
-                    Unavailable,
-                    "object storage did not answer a read within {POLL_TIMEOUT:?}"
-                )),
-            };
-            self.0.probe.lock().record_result(&result);
-            has_succeeded |= result.is_ok();
-            sleep(if has_succeeded { POLL_INTERVAL } else { STARTUP_POLL_INTERVAL }).await;
+            tokio::select! {
+                biased;
+                Some(result) = probes.next() => {
+                    self.0.probe.lock().record_result(&result);
+                    if Result::is_ok(&result) {
+                        (*self.0.unanswered_probe_time.lock(), has_succeeded) = (None, true);
+                        probes.clear();
+                    } else if !has_succeeded {
+                        next_time = next_time.min(Instant::now() + STARTUP_POLL_INTERVAL);
+                    }
+                }
+                () = sleep_until(next_time) => {
+                    self.0.unanswered_probe_time.lock().get_or_insert_with(Instant::now);
+                    probes.push(self.probe_storage());
+                    next_time = Instant::now() + PROBE_INTERVAL;
+                }
+            }
         }
+    }
+
+    async fn probe_storage(&self) -> Result<()> {
+        match timeout(POLL_TIMEOUT, self.0.store.get(&get_record_path(0))).await {
+            Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => Ok(()),
+            Ok(Err(cause)) => Err(convert_storage_error(cause)),
+            Err(_) => {
+                bail!(Unavailable, "object storage did not answer a read within {POLL_TIMEOUT:?}")
+            }
+        }
+    }
+
+    /// Returns the time since the start of the first probe after the last one that succeeded.
+    pub fn get_probe_delay(&self) -> Duration {
+        self.0.unanswered_probe_time.lock().map(|time| time.elapsed()).unwrap_or_default()
     }
 
     /// Returns why this node cannot read from object storage, once that has lasted a few seconds.

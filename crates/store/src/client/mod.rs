@@ -18,8 +18,8 @@ use tokio::sync::Semaphore;
 
 pub use self::read::AbsenceRule;
 use crate::membership::{Member, Membership};
-use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, count_domains};
-use crate::topology::{GOSSIP_TIMEOUT, Topology};
+use crate::ranking::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, RankedStore, count_domains};
+use crate::topology::{GOSSIP_TIMEOUT, StoreHandle, Topology};
 use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus};
 
 /// How long a listing of the stores waits for the first reply of any store.
@@ -114,6 +114,16 @@ impl StoreClient {
                 (StoreAddress { name, address }, store.get_directory_fingerprint())
             }))
         })
+    }
+
+    /// Returns whether active stores in enough failure domains for a put answered the last gossip.
+    pub fn reaches_enough_stores(&self) -> bool {
+        let stores = self.topology.list_active_stores();
+        let count_stores = |is_counted: fn(&StoreHandle) -> bool| {
+            stores.iter().filter(|it| is_counted(it)).map(|it| it.get_domain()).unique().count()
+        };
+        count_stores(StoreHandle::is_reachable)
+            >= count_stores(|_| true).min(ACKNOWLEDGED_COPY_COUNT)
     }
 
     /// Returns the state of the store `name`, also if it is removed.

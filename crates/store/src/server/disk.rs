@@ -18,7 +18,8 @@ use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::reserve::check_reserve;
+use super::reserve::Reserve;
+use super::stall::StallDetector;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::object_file::{
@@ -51,6 +52,8 @@ pub(super) struct Disk {
     data_directory: PathBuf,
     pub directory_id: Option<DirectoryId>,
     pub directory_fingerprint: u64,
+    pub stalls: StallDetector,
+    reserve: Reserve,
     index: Mutex<Index>,
     is_refilling: AtomicBool,
     /// Serialize the changes to one key's file and index entry.
@@ -115,6 +118,8 @@ impl Disk {
             data_directory: data_directory.to_owned(),
             directory_id: DirectoryId::read_from(data_directory),
             directory_fingerprint: read_directory_fingerprint(&objects_directory)?,
+            stalls: StallDetector::default(),
+            reserve: Reserve::default(),
             index: Mutex::default(),
             is_refilling: AtomicBool::new(false),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::default()).collect(),
@@ -149,7 +154,7 @@ impl Disk {
         let is_empty = self.index.lock().entries.is_empty()
             || !self.data_directory.join(MEMBERSHIP_FILE).exists();
         // A disk that refuses this file also refuses objects, and so is empty at the next start.
-        if is_empty && let Err(error) = replace_file(&path, &[]) {
+        if is_empty && let Err(error) = self.replace_file(&path, &[]) {
             tracing::warn!(%error, "cannot record the start of the refill");
         }
         self.is_refilling.store(is_empty || path.exists(), Relaxed);
@@ -163,6 +168,11 @@ impl Disk {
     pub fn finish_refill(&self) -> Result<()> {
         self.is_refilling.store(false, Relaxed);
         Ok(fs::remove_file(self.data_directory.join(REFILLING_FILE))?)
+    }
+
+    fn replace_file(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
+        let _operation = self.stalls.register_write(parts.iter().map(|it| it.len() as u64).sum());
+        replace_file(path, parts)
     }
 
     fn get_path(&self, key: &str) -> PathBuf {
@@ -220,8 +230,11 @@ impl Disk {
             // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
             CopyState::Present | CopyState::Missing => {}
         }
-        let result = check_reserve(&self.data_directory, &info).and_then(|()| {
-            replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content])
+        let result = self.reserve.admit_put(&self.data_directory, &info).and_then(|_admission| {
+            self.replace_file(
+                &self.get_path(&info.key),
+                &[&encode_preamble(&info, content), content],
+            )
         });
         let (mut index, time, byte_count) = (self.index.lock(), Instant::now(), info.size);
         if let Err(error) = result {
@@ -288,6 +301,7 @@ impl Disk {
     ) -> Result<Option<(ObjectInfo, T)>> {
         let try_read = || {
             let Some(Entry { info, .. }) = self.get_entry(key) else { return Ok(None) };
+            let _operation = self.stalls.register_read(info.size);
             let file =
                 File::open(self.get_path(key)).map_err(|cause| match cause.raw_os_error() {
                     // These say nothing about the file.
@@ -367,6 +381,7 @@ impl Disk {
             index.tombstones.insert_id(hash_key(key));
         }
         drop(index);
+        let _operation = self.stalls.register_read(entry.info.size);
         match fs::remove_file(self.get_path(key)) {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause.into()),
             _ => Ok(()),
@@ -383,7 +398,7 @@ impl Disk {
     }
 
     pub fn write_set_id(&self, set_id: StoreSetId) -> Result<()> {
-        replace_file(&self.data_directory.join(SET_ID_FILE), &[&encode_header(&set_id)])
+        self.replace_file(&self.data_directory.join(SET_ID_FILE), &[&encode_header(&set_id)])
     }
 
     /// If all `configured_stores` have other addresses than at the last start, this may be a copy of
@@ -423,7 +438,7 @@ impl Disk {
         let path = self.data_directory.join(CONFIGURED_STORES_FILE);
         // A store with a full disk still serves reads.
         if previous.as_ref() != Some(&addresses)
-            && let Err(error) = replace_file(&path, &[&encode_header(&addresses)])
+            && let Err(error) = self.replace_file(&path, &[&encode_header(&addresses)])
         {
             tracing::warn!(%error, "cannot save the configured addresses");
         }
@@ -433,9 +448,9 @@ impl Disk {
     pub fn write_membership(&self, membership: &Membership) -> Result<()> {
         let Membership { members, zones } = membership;
         if !zones.is_empty() {
-            replace_file(&self.data_directory.join(ZONES_FILE), &[&encode_header(zones)])?;
+            self.replace_file(&self.data_directory.join(ZONES_FILE), &[&encode_header(zones)])?;
         }
-        replace_file(&self.data_directory.join(MEMBERSHIP_FILE), &[&encode_header(members)])
+        self.replace_file(&self.data_directory.join(MEMBERSHIP_FILE), &[&encode_header(members)])
     }
 }
 

@@ -6,6 +6,7 @@ mod reassembly;
 mod refill;
 mod repair;
 mod reserve;
+mod stall;
 mod tombstones;
 mod zone;
 
@@ -247,12 +248,23 @@ impl Store {
             biased;
             permit = acquire_permit(permits) => permit,
             () = responder.wait_for_cancellation() => return,
+            error = self.disk.stalls.wait_for_stall() => return self.send_reply(responder, Err(error)),
         };
-        let answer_request = move |store: &Store| {
-            store.send_reply(responder, store.execute_request(request, payload));
-            Ok(())
+        if let Request::Get { .. } | Request::List { .. } = request {
+            let answer_request = move |store: &Store| {
+                store.send_reply(responder, store.execute_request(request, payload));
+                Ok(())
+            };
+            return drop(self.access_disk_with_permit(permit, answer_request).await);
+        }
+        // A stalled store fails gossip too, so that all others treat it as an unreachable one.
+        let execute_request = move |store: &Store| store.execute_request(request, payload);
+        let result = tokio::select! {
+            biased;
+            error = self.disk.stalls.wait_for_stall() => Err(error),
+            result = self.access_disk_with_permit(permit, execute_request) => result,
         };
-        let _ = self.access_disk_with_permit(permit, answer_request).await;
+        self.send_reply(responder, result);
     }
 
     fn send_reply(&self, responder: Responder, result: Result<(Reply, Bytes)>) {

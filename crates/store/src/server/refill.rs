@@ -37,6 +37,7 @@ pub(super) enum RefillState {
 impl Store {
     /// Returns why the store is not ready, if it is not.
     pub(super) fn check_readiness(&self) -> Result<(), String> {
+        self.disk.stalls.check_progress().map_err(|error| error.message)?;
         if let Some(fault) = self.disk.get_status().write_fault {
             return Err(fault);
         }

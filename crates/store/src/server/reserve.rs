@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use lazypage_core::{Result, bail};
+use parking_lot::Mutex;
 
 use crate::protocol::ObjectInfo;
 
@@ -17,9 +18,30 @@ fn read_disk_space(directory: &Path) -> Option<(u64, u64)> {
     Some((count_bytes(status.f_bavail), count_bytes(status.f_blocks)))
 }
 
-/// Fails if `info` is a layer that would take some of the reserve of `directory`.
-pub(super) fn check_reserve(directory: &Path, info: &ObjectInfo) -> Result<()> {
-    read_disk_space(directory).map_or(Ok(()), |space| check_space(space, info))
+/// The size of the puts that are being written, which the free space may not show yet.
+#[derive(Default)]
+pub(super) struct Reserve(Mutex<u64>);
+
+/// Counts a put as being written until it is dropped.
+pub(super) struct Admission<'a>(&'a Reserve, u64);
+
+impl Reserve {
+    /// Fails if `info` is a layer that would take some of the reserve of `directory`.
+    pub fn admit_put(&self, directory: &Path, info: &ObjectInfo) -> Result<Admission<'_>> {
+        // The lock keeps a put from ending between the two readings, and so from counting in neither.
+        let mut pending_bytes = self.0.lock();
+        if let Some((available_bytes, total_bytes)) = read_disk_space(directory) {
+            check_space((available_bytes.saturating_sub(*pending_bytes), total_bytes), info)?;
+        }
+        *pending_bytes += info.size;
+        Ok(Admission(self, info.size))
+    }
+}
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        *self.0.0.lock() -= self.1;
+    }
 }
 
 fn check_space((available_bytes, total_bytes): (u64, u64), info: &ObjectInfo) -> Result<()> {
@@ -49,6 +71,18 @@ mod tests {
             assert_eq!(check_space((150, 3200), &info).is_ok(), expected, "{key} of {size} bytes");
         }
         let info = ObjectInfo { key: "layers/0".into(), size: 1 << 62, ..Default::default() };
-        assert!(check_reserve(Path::new("."), &info).is_err());
+        assert!(Reserve::default().admit_put(Path::new("."), &info).is_err());
+    }
+
+    #[test]
+    fn running_puts_count_as_used_space() {
+        let (reserve, directory) = (Reserve::default(), Path::new("."));
+        let checkpoint =
+            ObjectInfo { key: "checkpoints/0".into(), size: 1 << 62, ..Default::default() };
+        let layer = ObjectInfo { key: "layers/0".into(), size: 1, ..Default::default() };
+        let admission = reserve.admit_put(directory, &checkpoint).unwrap();
+        assert!(reserve.admit_put(directory, &layer).is_err());
+        drop(admission);
+        assert!(reserve.admit_put(directory, &layer).is_ok());
     }
 }

@@ -98,6 +98,11 @@ impl TokenVerifier {
         Ok(())
     }
 
+    /// Returns whether the last reload has failed, so that [`Self::check_keys_current`] may soon fail.
+    pub fn has_failed_reload(&self) -> bool {
+        self.failed_reload_count.load(Relaxed) > 0
+    }
+
     /// Returns the claims, or fails with `PermissionDenied` or `TokenExpired`.
     pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Arc<Claims>> {
         self.check_keys_current()?;

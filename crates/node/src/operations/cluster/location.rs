@@ -70,6 +70,11 @@ impl Location {
         self.storage_address.endpoints.iter().filter(|_| self.store_client.is_some()).cloned()
     }
 
+    /// Returns false if this node reaches too few stores for a put.
+    pub fn reaches_enough_stores(&self) -> bool {
+        self.store_client.as_ref().is_none_or(StoreClient::reaches_enough_stores)
+    }
+
     fn configure_store_client(&self) {
         let Some(client) = &self.store_client else { return };
         let storage = &self.directory.get_topology().storage;

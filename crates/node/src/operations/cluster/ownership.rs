@@ -1,5 +1,7 @@
 //! Connects the cluster's metadata to the ownership of its object storage.
 
+mod health;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -8,6 +10,7 @@ use lazypage_placement::{Directory, NodeAddress, Placement, Update};
 use lazypage_shard::{ClusterId, ClusterMetadata, Ownership};
 use tokio::time::sleep;
 
+use self::health::run_health_monitor;
 use super::Location;
 use crate::{clock::Clock, node::Node, topology::convert_placement_error};
 
@@ -161,6 +164,7 @@ pub async fn run_ownership_monitor(node: &Node, location: Arc<Location>) {
     tokio::join!(
         ownership.run_monitor(Arc::new(metadata)),
         follow_fence,
+        run_health_monitor(node, &location),
         location.run_reports(node)
     );
 }

@@ -43,7 +43,7 @@ async fn create_reply(node: &Node, shard_id: u32, message: &[u8]) -> Result<Offl
     let OffloadRequest { snapshot, device, access, base_lsns, refreshed_lsn, prefetch } = request;
     let shard = (node.topology.get_shard(shard_id))
         .filter(|shard| node.topology.knows_revocations() && !shard.is_unverified())
-        .filter(is_current_follower)
+        .filter(|shard| is_current_follower(node, shard))
         .ok_or_else(|| error!(Unavailable, "{} serves no read of shard {shard_id}", node.name))?;
     let claims = Claims {
         device,
