@@ -20,7 +20,6 @@ same `transaction_id`, committed again. So did a retry on a fork that had taken 
 The age of a retry, which needs no common clock: it failed after a purge, because the transport repeats the same bytes, and a request can wait for the link.
 
 **Limit.** An HTTP request has only its id. After a purge, in another cluster, or if the deleted volume is a fork on another shard, a repetition equals a new write with a new id.
-K817 and K818 are further remainders.
 
 **Cost.** An optional field in the request. Until the replaced volume is purged, each remote write also searches its records. An id that an application uses again after it
 has replaced a volume by an older file gets `OutcomeUnknown`.

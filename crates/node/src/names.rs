@@ -14,7 +14,7 @@ use lazypage_core::{
 };
 use lazypage_shard::{Delegation, NameClaim, Shard};
 use lazypage_transport::find_shard_id;
-pub use repair::{repair_all_shards, run_name_repair};
+pub use repair::{repair_all_shards, run_name_repair, share_deleted_names};
 
 use crate::node::Node;
 

@@ -1,7 +1,7 @@
 //! A shard's checks of access tokens, positions and repeated writes against a volume's lineage. `state/lineage.rs` has the rules.
 
 use lazypage_core::{
-    Digest, Outcome, Result, TransactionId, VolumeId,
+    Digest, ErrorKind, Outcome, Result, TransactionId, VolumeId, error,
     wire::{HistoryPosition, WriteRef},
 };
 
@@ -10,9 +10,6 @@ use crate::{
     command::Operation,
     state::{LINEAGE_CLUSTER_VERSION, Lineage},
 };
-
-/// The search for a repeated write follows a name through this many deleted volumes.
-const MAX_REPLACED_VOLUME_COUNT: usize = 16;
 
 impl Shard {
     /// Fails with `PermissionDenied` unless a token of `device` that names the volume, deleted or not, and
@@ -54,40 +51,58 @@ impl Shard {
         let (imported_at_ms, is_restored) =
             (volume.get_import_time_ms(), volume.restored_at_ms.is_some());
         let forked_at_ms = volume.fork_origin.as_ref().map(|origin| origin.time_ms);
-        let is_replacement = is_restored || volume.lineage.replaced_id.is_some();
         Ok(ContentOrigin {
             imported_at_ms,
             is_restored,
             is_fork: forked_at_ms.is_some(),
-            replaced_at_ms: forked_at_ms.or(imported_at_ms).filter(|_| is_replacement),
+            replaced_at_ms: forked_at_ms.or(imported_at_ms).filter(|_| volume.is_replacement()),
         })
     }
 
-    /// Returns whether the write `id` has committed on a deleted volume of this shard that `volume_id` has
-    /// replaced, and may be in the first snapshot of `volume_id`.
-    pub async fn may_inherit_commit(&self, volume_id: VolumeId, id: TransactionId) -> Result<bool> {
-        let reference = WriteRef { id, created_lsn: None, is_supplied: true };
-        let mut later_id = volume_id;
-        for _ in 0..MAX_REPLACED_VOLUME_COUNT {
-            let replaced_id = {
-                let state = self.lock_state();
-                let replaced_id = state.get_stored_volume(later_id)?.lineage.replaced_id;
-                replaced_id.filter(|id| state.get_stored_volume(*id).is_ok())
+    /// Fails with `OutcomeUnknown` if the write `id` has committed on a deleted volume of this shard with
+    /// the name of the import or fork `volume_id`, and may be in the first snapshot of `volume_id`.
+    pub(crate) async fn check_inherited_commit(
+        &self,
+        volume_id: VolumeId,
+        id: TransactionId,
+    ) -> Result<()> {
+        let reference = WriteRef { id, created_lsn: None, is_supplied: false };
+        let deleted_ids = {
+            let state = self.lock_state();
+            // A deleted volume takes no write.
+            state.get_volume(volume_id).map_or(Vec::new(), |it| state.list_deleted_ids(&it.name))
+        };
+        for deleted_id in deleted_ids {
+            let record = match self.find_outcome(deleted_id, reference).await {
+                // It was purged meanwhile.
+                Err(error) if error.kind == ErrorKind::VolumeNotFound => None,
+                lookup => lookup?.record,
             };
-            let Some(replaced_id) = replaced_id else { break };
-            let record = self.find_outcome(replaced_id, reference).await?.record;
+            let state = self.lock_state();
             if let Some(record) =
                 record.filter(|it| matches!(it.outcome, Outcome::Committed { .. }))
+                && let Ok(deleted) = state.get_stored_volume(deleted_id)
+                && state.get_volume(volume_id)?.may_contain_commit(deleted, &record)
             {
-                let state = self.lock_state();
-                let replaced = state.get_stored_volume(replaced_id)?;
-                if state.get_volume(volume_id)?.may_contain_commit(replaced, &record) {
-                    return Ok(true);
-                }
+                return Err(error!(
+                    OutcomeUnknown,
+                    "the write has committed on the deleted volume {deleted_id}, whose content this \
+                     volume may have"
+                )
+                .with_transaction_id(id));
             }
-            later_id = replaced_id;
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// Lists the digests of the names of the volumes with a commit that this shard has deleted.
+    pub fn list_deleted_names(&self) -> Vec<Digest> {
+        self.lock_state().header.iter_deleted_names().collect()
+    }
+
+    /// On the leader, records the `digests` of names that other shards have deleted.
+    pub async fn adopt_deleted_names(&self, digests: Vec<Digest>) -> Result<()> {
+        self.propose_operation(Operation::AdoptDeletedNames(digests)).await.map(drop)
     }
 
     /// Returns what the home shard of its name must record before the volume is deleted. There is nothing

@@ -166,29 +166,34 @@ impl Shard {
 
     /// Looks up an outcome record in the applied state.
     ///
-    /// Gives `OutcomeUnknown` if there is none and `created_lsn` is below the record floor. The
-    /// future is ready at once unless a layer must be fetched.
+    /// Gives `OutcomeUnknown` if there is none, and either `created_lsn` is below the record floor, or a
+    /// supplied id may be in the volume's first snapshot. The future is ready at once unless a layer must
+    /// be fetched.
     pub async fn find_outcome(
         &self,
         volume_id: VolumeId,
         reference: WriteRef,
     ) -> Result<OutcomeLookup> {
         let WriteRef { id, created_lsn, is_supplied } = reference;
-        let (lookup, record_floor) = self
+        let (lookup, record_floor, is_replacement) = self
             .read_volume(volume_id, |volume| {
                 let mut record = volume.tail.find_record(id).cloned();
                 let (manifest, outcome_count) =
                     (volume.manifest.clone(), volume.head.outcome_count);
                 let record_floor = volume.get_outcome_floor();
+                let is_replacement = volume.is_replacement();
                 Ok(async move {
                     if record.is_none() {
                         let from_lsn = created_lsn.filter(|_| !is_supplied).unwrap_or(0);
                         record = self.layer_store.find_outcome(&manifest, id, from_lsn).await?;
                     }
-                    Ok((OutcomeLookup { record, outcome_count }, record_floor))
+                    Ok((OutcomeLookup { record, outcome_count }, record_floor, is_replacement))
                 })
             })
             .await?;
+        if is_supplied && is_replacement && lookup.record.is_none() {
+            Box::pin(self.check_inherited_commit(volume_id, id)).await?;
+        }
         match created_lsn.filter(|&lsn| lsn < record_floor && lookup.record.is_none()) {
             Some(lsn) => Err(lazypage_core::error!(
                 OutcomeUnknown,

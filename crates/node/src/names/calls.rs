@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use lazypage_core::{
-    Result, VolumeId, error,
+    Digest, Result, VolumeId, error,
     format::{Input, Optional, encode_value},
     wire::DeletedVolume,
 };
@@ -42,6 +42,10 @@ pub enum NameRequest {
     Repair,
     /// To the home shard, before a volume gives up the name.
     Retire { name: String, retired_name: RetiredName },
+    /// Replies `deleted_names`.
+    ListDeletedNames,
+    /// See [`Shard::adopt_deleted_names`].
+    AdoptDeletedNames(Vec<Digest>),
 }
 
 /// The fields that its [`NameRequest`] does not mention are empty.
@@ -55,6 +59,8 @@ pub struct NameReply {
     pub deleted_volumes: Vec<DeletedVolume>,
     #[serde(with = "Optional::<4>")]
     pub name_use: NameClaim,
+    /// See [`Shard::list_deleted_names`].
+    pub deleted_names: Vec<Digest>,
 }
 
 fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
@@ -137,6 +143,8 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         NameRequest::Retire { name, retired_name } => {
             shard.retire_name(&name, retired_name).await?
         }
+        NameRequest::ListDeletedNames => reply.deleted_names = shard.list_deleted_names(),
+        NameRequest::AdoptDeletedNames(digests) => shard.adopt_deleted_names(digests).await?,
         NameRequest::Repair => repair::register_forks(node, shard).await?,
     }
     Ok(reply)

@@ -4,7 +4,10 @@
 //! shard to another instant, so two volumes can then have one name. One of them was deleted, or
 //! created, within the lost interval. The home shard decides, and the other is deleted recoverably.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use lazypage_core::{ErrorKind, Result, TransactionId, wire::VolumeRef};
@@ -15,6 +18,8 @@ use crate::node::Node;
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 const NAMES_PER_REQUEST: usize = 1000;
+/// From this cluster version, the home shard of a name records each deletion.
+const RETIRED_NAMES_CLUSTER_VERSION: u32 = 5;
 
 /// Repairs the shards that this node leads, until it is dropped. Without forks it sends nothing.
 pub async fn run_name_repair(node: &Node) {
@@ -37,6 +42,29 @@ pub async fn run_name_repair(node: &Node) {
 pub async fn repair_all_shards(node: &Node) -> Result<()> {
     for shard_id in 0..node.topology.get_shard_count() {
         call_shard(node, shard_id, NameRequest::Repair).await?;
+    }
+    Ok(())
+}
+
+/// Before cluster version 5, only a fork's own shard recorded its deletion, as a digest that does not
+/// reveal the home shard. This gives every shard the digests that it lacks.
+pub async fn share_deleted_names(node: &Node) -> Result<()> {
+    if !node.topology.directory.has_cluster_version(RETIRED_NAMES_CLUSTER_VERSION) {
+        return Ok(());
+    }
+    let list_names = async |shard_id| {
+        let reply = call_shard(node, shard_id, NameRequest::ListDeletedNames).await?;
+        Result::<_>::Ok(BTreeSet::from_iter(reply.deleted_names))
+    };
+    let (shard_ids, mut all_names) = (0..node.topology.get_shard_count(), BTreeSet::new());
+    for shard_id in shard_ids.clone() {
+        all_names.extend(list_names(shard_id).await?);
+    }
+    for shard_id in shard_ids.filter(|_| !all_names.is_empty()) {
+        let missing_names = Vec::from_iter(&all_names - &list_names(shard_id).await?);
+        for names in missing_names.chunks(16 * NAMES_PER_REQUEST) {
+            call_shard(node, shard_id, NameRequest::AdoptDeletedNames(names.to_vec())).await?;
+        }
     }
     Ok(())
 }

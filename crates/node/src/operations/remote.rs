@@ -70,18 +70,13 @@ pub async fn run_write(
     let volume_id = context.resolve_volume(volume).await?;
     let (shard, id) = (context.shard, write.transaction_id);
     let replaced_at_ms = shard.get_content_origin(volume_id)?.replaced_at_ms;
-    let mut created_lsn = shard.get_head(volume_id)?.snapshot.id.lsn;
-    if let Some(replaced_at_ms) = replaced_at_ms {
-        let reference = WriteRef { id, created_lsn: None, is_supplied: true };
-        if Box::pin(shard.may_inherit_commit(volume_id, id)).await? {
-            // At LSN 0, a write without a record gets `OutcomeUnknown`.
-            created_lsn = 0;
-        } else if write.is_dated
-            && write.script.time_ms < replaced_at_ms
-            && Box::pin(shard.find_outcome(volume_id, reference)).await?.record.is_none()
-        {
-            bail!(VolumeRecreated, "volume {:?} was replaced during this call", volume.name);
-        }
+    let created_lsn = shard.get_head(volume_id)?.snapshot.id.lsn;
+    let reference = WriteRef { id, created_lsn: None, is_supplied: true };
+    if write.is_dated
+        && Some(write.script.time_ms) < replaced_at_ms
+        && Box::pin(shard.find_outcome(volume_id, reference)).await?.record.is_none()
+    {
+        bail!(VolumeRecreated, "volume {:?} was replaced during this call", volume.name);
     }
     run_exchange(context, volume_id, write.into_exchange(created_lsn), backlog_guard).await
 }

@@ -189,6 +189,11 @@ impl Volume {
         self.lineage.imported_at_ms.max(self.restored_at_ms)
     }
 
+    /// Returns whether it is an import or a fork that may continue an earlier volume with its name.
+    pub fn is_replacement(&self) -> bool {
+        self.restored_at_ms.is_some() || self.lineage.replaced_id.is_some()
+    }
+
     /// Returns whether the first snapshot of this import or fork may contain the commit `record` of `other`.
     pub fn may_contain_commit(&self, other: &Volume, record: &OutcomeRecord) -> bool {
         let is_shared = |history: &EarlierHistory| {

@@ -160,6 +160,7 @@ pub(crate) struct ShardState {
 struct Indexes {
     volume_ids: BTreeSet<VolumeId>,
     names: BTreeMap<Arc<str>, VolumeId>,
+    deleted_ids: BTreeMap<Arc<str>, BTreeSet<VolumeId>>,
     deadlines: BTreeSet<(u64, VolumeId)>,
     unflushed_volumes: BTreeSet<VolumeId>,
     unflushed_bytes: u64,
@@ -169,6 +170,7 @@ struct Indexes {
 #[derive(Clone, Copy, Default)]
 struct IndexedFields {
     is_named: bool,
+    is_deleted: bool,
     deadline_ms: Option<u64>,
     tail_bytes: u64,
 }
@@ -177,6 +179,7 @@ impl IndexedFields {
     fn extract(volume: &Volume) -> Self {
         Self {
             is_named: volume.is_named(),
+            is_deleted: volume.deletion.is_some(),
             deadline_ms: volume.get_next_deadline(),
             tail_bytes: volume.tail.get_byte_count(),
         }
@@ -190,6 +193,13 @@ impl Indexes {
             (false, true) => _ = self.names.insert(volume.name.clone(), id),
             (true, false) => _ = self.names.remove(&volume.name),
             _ => {}
+        }
+        if old.is_deleted != new.is_deleted {
+            let ids = self.deleted_ids.entry(volume.name.clone()).or_default();
+            _ = if new.is_deleted { ids.insert(id) } else { ids.remove(&id) };
+            if ids.is_empty() {
+                self.deleted_ids.remove(&volume.name);
+            }
         }
         if old.deadline_ms != new.deadline_ms {
             old.deadline_ms.map(|deadline_ms| self.deadlines.remove(&(deadline_ms, id)));
@@ -242,6 +252,11 @@ impl ShardState {
 
     pub fn iter_volumes(&self) -> impl ExactSizeIterator<Item = &Arc<Volume>> {
         self.indexes.volume_ids.iter().map(|id| &self.volumes[id])
+    }
+
+    /// Lists the deleted volumes with `name`.
+    pub fn list_deleted_ids(&self, name: &str) -> Vec<VolumeId> {
+        self.indexes.deleted_ids.get(name).into_iter().flatten().copied().collect()
     }
 
     pub fn iter_unflushed_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
