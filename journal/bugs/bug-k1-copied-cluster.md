@@ -60,7 +60,7 @@ A leader that lists such a checkpoint now skips to a higher term. Deleting it wo
 
 **What is outside the fault model.** P1 allows one older disk of a shard. Images roll back all three, and the argument above
 shows that no server can notice it. Any cluster that frees space without an operator must therefore delete the original's objects
-after some time T; here T is 7 days of the nodes' wall clock. `cluster activate` on the images declares that the original
+after some time T; here T is 7 days (K616). `cluster activate` on the images declares that the original
 is gone. In both cases the original needs a rebuild.
 
 **Tests.** `a_restart_of_all_nodes_retains_existing_objects_until_the_deferral_ends`, `delayed_updates_neither_begin_nor_end_a_deferral`.

@@ -1,6 +1,6 @@
 # K2: a rebuild takes over from an owner that cannot reach storage
 
-Status: closed. A rebuild requires the operator's declaration, and a false declaration is outside the fault model
+Status: closed, and K614 has restored the probe. A rebuild requires the operator's declaration, and a false declaration is outside the fault model
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. The old cluster went
 on acknowledging commits.

@@ -1,6 +1,6 @@
 # K5: one lost disk after `cluster recover`, or an older and an empty disk, loses a commit
 
-Status: (b) is fixed for an empty disk. (a), and (b) after a disk that was declared lost has returned, are outside the fault model
+Status: (b) is fixed for an empty disk, and by K615 for an older one. (a), and (b) with a frozen node that was declared lost, are outside the fault model
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (b) After a demoted
 replica had replaced a lost voter, that voter and an empty disk recovered from each other. (a) An older and an empty

@@ -216,12 +216,22 @@ impl Engine {
             }
             context.merge_incarnations(peer_incarnations);
             if let Body::Request(Request::GetReport { nonce, last_log_id }) = body {
+                let mut has_verified_log = false;
                 let running = self.open_replica(group_id).and_then(|(replica, context)| {
+                    has_verified_log = replica.has_verified_log;
                     Some(replica.get_running()?.raft.fence_follower(&context, sender))
                 });
                 let (is_running, leader_bound) = (running.is_some(), running.flatten());
                 let context = &mut self.environment.get_context(group_id);
-                send_report(context, sender, nonce, last_log_id, is_running, leader_bound);
+                send_report(
+                    context,
+                    sender,
+                    nonce,
+                    last_log_id,
+                    is_running,
+                    leader_bound,
+                    has_verified_log,
+                );
             } else if let Some((replica, mut context)) = self.open_replica(group_id) {
                 replica.handle_message(&mut context, sender, body)?;
             }

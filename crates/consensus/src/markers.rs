@@ -62,6 +62,12 @@ pub trait MarkerStore: Debug + Send + Sync + 'static {
     /// Returns whether a marker exists. It fails if that is not certain.
     async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError>;
 
+    /// Like [`Self::has_marker`], but the result also holds if a disk of the storage is an older copy
+    /// while another one is dead. It may therefore fail for as long as any is dead.
+    async fn has_marker_on_any_disk(&self, id: MarkerId) -> Result<bool, BoxError> {
+        self.has_marker(id).await
+    }
+
     /// Stores `claim` and returns true, unless its `era_end` exists, or a claim for the same group,
     /// node and incarnation with another nonce. It must work while one failure domain is down.
     async fn claim_resumption(&self, claim: ResumptionClaim) -> Result<bool, BoxError>;
@@ -102,6 +108,13 @@ impl Markers {
 
     pub fn start_load(&self, log_id: LogId) -> MarkerRequest<bool> {
         self.start_request(log_id, |store, id| async move { store.has_marker(id).await })
+    }
+
+    pub fn start_load_from_all_disks(&self, log_id: LogId) -> MarkerRequest<bool> {
+        self.start_request(
+            log_id,
+            |store, id| async move { store.has_marker_on_any_disk(id).await },
+        )
     }
 
     /// Claims the resumption of `incarnation` in the era of `term`. Without a store, it is refused.

@@ -35,6 +35,8 @@ enum Phase {
 /// Dropping it stops the replica.
 pub(crate) struct GroupReplica {
     pub shared: Arc<SharedReplica>,
+    /// Whether the log was current at the start, and no other process has used this node's id since.
+    pub has_verified_log: bool,
     phase: Phase,
     /// The snapshot that the driver should load.
     requested_load: Option<Snapshot>,
@@ -46,6 +48,7 @@ impl GroupReplica {
     pub fn new(shared: Arc<SharedReplica>) -> Self {
         Self {
             shared,
+            has_verified_log: false,
             phase: Phase::Idle,
             requested_load: None,
             is_loading: false,
@@ -55,7 +58,8 @@ impl GroupReplica {
 
     /// Starts the first recovery. A current log keeps its incarnation, since it may resume.
     pub fn start_replica(&mut self, context: &mut Context) {
-        match context.has_current_log() {
+        self.has_verified_log = context.has_current_log();
+        match self.has_verified_log {
             true => self.handle_tick(context),
             false => self.start_incarnation(context, 0),
         }
@@ -140,8 +144,13 @@ impl GroupReplica {
         let lost_nodes = self.list_lost_nodes(context);
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let seed_nodes = self.shared.settings.lock().seed_nodes.clone();
-        let outcome =
-            recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_nodes);
+        let outcome = recovery.try_complete(
+            context,
+            &self.shared.markers.lock(),
+            &seed_nodes,
+            lost_nodes,
+            self.has_verified_log,
+        );
         match outcome {
             RecoveryOutcome::Pending => {
                 let blocker = recovery.send_queries(context, &seed_nodes);
@@ -197,6 +206,7 @@ impl GroupReplica {
                     let reason = "another process has used this node's id; recovering again";
                     tracing::warn!(group_id = context.group_id, sender, "{reason}");
                 }
+                self.has_verified_log = false;
                 self.start_incarnation(context, incarnation);
             }
             (Phase::Recovering(recovery), Body::Reply(Reply::Report { nonce, report })) => {

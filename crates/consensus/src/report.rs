@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use lazypage_format::Optional;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -40,6 +41,9 @@ pub(crate) struct Report {
     /// Present if the query asked for entries.
     pub page: Option<Page>,
     pub fork_points: Vec<LogId>,
+    /// Whether the sync record has shown that the reporting replica's disk is no older copy.
+    #[serde(with = "Optional::<10>")]
+    pub has_verified_log: bool,
 }
 
 impl Report {

@@ -8,6 +8,7 @@ use lazypage_consensus::{Group, GroupId, NodeId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
+use crate::deferral_clock::DeferralClock;
 use crate::format::encode_value;
 use crate::machine::MetadataMachine;
 use crate::move_pacer::MovePacer;
@@ -68,6 +69,7 @@ pub(crate) struct Controller {
     heartbeats: Mutex<Heartbeats>,
     load_balancer: Mutex<LoadBalancer>,
     move_pacer: Mutex<MovePacer>,
+    deferral_clock: Mutex<DeferralClock>,
     /// Held from reading the topology until its successor is committed.
     update_lock: tokio::sync::Mutex<()>,
 }
@@ -85,6 +87,7 @@ impl Controller {
             heartbeats: Mutex::default(),
             load_balancer: Mutex::default(),
             move_pacer: Mutex::default(),
+            deferral_clock: Mutex::default(),
             update_lock: Default::default(),
         }
     }
@@ -106,6 +109,11 @@ impl Controller {
         if !status.is_serving {
             return Outcome::NotLeader(status.leader);
         }
+        // A force has replaced this group, so it would lose what the sender commits here.
+        if Topology::extract_era(request.topology_version) > self.directory.get_topology().get_era()
+        {
+            return Outcome::NotLeader(None);
+        }
         let result = match request.operation {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
             Operation::GetReplicaStatus(_)
@@ -113,11 +121,16 @@ impl Controller {
             | Operation::HastenDemotion
             | Operation::DeclareNodesLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
+                let status = match change {
+                    Change::RaiseClusterVersion(_) => Some(self.wait_for_heartbeats().await),
+                    _ => None,
+                };
                 // A refusal is committed too.
                 let mut result = Ok(());
                 let commit = self.commit_change(|next| {
                     if let Change::RaiseClusterVersion(version) = change
-                        && let Err(refusal) = self.build_status().check_version_support(version)
+                        && let Some(status) = status
+                        && let Err(refusal) = status.check_version_support(version)
                     {
                         next.refuse_change(change_id, &refusal);
                     }
@@ -222,6 +235,25 @@ impl Controller {
         ClusterStatus { nodes: nodes.collect(), topology: topology.clone() }
     }
 
+    /// Returns the status once each node has sent a further heartbeat. One that sends none within two
+    /// intervals is not live in it. The caller's attempt times out after three.
+    async fn wait_for_heartbeats(&self) -> ClusterStatus {
+        let (start_time, interval) = (Instant::now(), self.config.heartbeat_interval);
+        loop {
+            let mut status = self.build_status();
+            for (node_id, node) in &mut status.nodes {
+                let heartbeats = self.heartbeats.lock();
+                node.is_live &= heartbeats.by_node.get(node_id).is_some_and(|it| it.0 > start_time);
+            }
+            if status.nodes.values().all(|node| node.is_live)
+                || start_time.elapsed() >= interval * 2
+            {
+                return status;
+            }
+            tokio::time::sleep(interval / 10).await;
+        }
+    }
+
     fn build_observation(&self, topology: &Topology, status: &ClusterStatus) -> Observation {
         let utilizations = status.nodes.iter().map(|(id, node)| (*id, node.load.utilization));
         let start_limits =
@@ -283,6 +315,7 @@ impl Controller {
             let status = self.build_status();
             let mut next = plan_topology(current, &self.build_observation(current, &status));
             self.move_pacer.lock().record_plan(&next, Instant::now());
+            self.deferral_clock.lock().advance_deferral(&mut next.storage.deferral, Instant::now());
             if self.config.balance_load {
                 let active_nodes = next.list_active_nodes();
                 let find_leader = |id: &GroupId| Some((*id, status.find_leader(*id)?.0));

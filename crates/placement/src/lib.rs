@@ -17,6 +17,7 @@ mod agent;
 mod cluster_version;
 mod config;
 mod controller;
+mod deferral_clock;
 mod directory;
 mod format;
 mod load;

@@ -59,10 +59,16 @@ impl Situation<'_> {
         self.metrics.silence_durations.get(node_id).copied().unwrap_or_default()
     }
 
+    /// Returns whether `node_id` has acknowledged an entry, and has answered recently.
+    fn is_responsive(&self, node_id: &NodeId) -> bool {
+        self.metrics.matched_indexes.contains_key(node_id)
+            && self.get_silence(node_id) < MAX_PROMOTION_SILENCE.min(self.demotion_timeout)
+    }
+
     fn is_promotable(&self, node_id: &NodeId) -> bool {
         let matched_index = self.metrics.matched_indexes.get(node_id);
         matched_index.is_some_and(|index| index + MAX_PROMOTION_LAG >= self.metrics.last_log_index)
-            && self.get_silence(node_id) < MAX_PROMOTION_SILENCE.min(self.demotion_timeout)
+            && self.is_responsive(node_id)
     }
 
     /// Returns whether the voters other than `node_id` can commit. A demotion would otherwise stay
@@ -154,7 +160,13 @@ impl Situation<'_> {
         let promotable = missing_voters.intersection(learners).filter(|id| self.is_promotable(id));
         let promotable: BTreeSet<_> = promotable.copied().collect();
         if self.is_confirmed {
-            if let Some(node_id) = learners.difference(replicas).next() {
+            // One of two voters can be replaced only by a learner, so one stays until another answers.
+            let has_substitute = |node_id: &&NodeId| {
+                voters.len() > MIN_VOTER_COUNT
+                    || !missing_voters.iter().any(|id| may_learn(&id))
+                    || learners.iter().any(|id| id != *node_id && self.is_responsive(id))
+            };
+            if let Some(node_id) = learners.difference(replicas).find(has_substitute) {
                 return Some(Step::RemoveLearner(*node_id));
             }
             let mut new_learners = missing_voters.difference(learners).filter(may_learn);

@@ -41,10 +41,24 @@ pub struct StorageState {
 /// After a start of all nodes, their disks may be older images, so they delete no existing object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeleteDeferral {
-    /// The Unix time in milliseconds at which the deferral ends. `None` after an activation.
+    /// Identifies the deferral: the Unix time in milliseconds at which it was expected to end when it
+    /// began. `None` after an activation.
     pub end_ms: Option<u64>,
     /// The number of applied [`Update::EndDeferral`]s.
     pub activation_count: u64,
+    /// For how long the metadata group must still have a leader. `None` for a deferral from before
+    /// cluster version 5, which ends at `end_ms`.
+    pub remaining_ms: Option<u64>,
+}
+
+impl DeleteDeferral {
+    /// Returns the expected Unix time in milliseconds of the end, or `None` if it has ended.
+    pub fn estimate_end_ms(&self, now_ms: u64) -> Option<u64> {
+        match self.remaining_ms {
+            Some(remaining_ms) => (remaining_ms > 0).then(|| now_ms.saturating_add(remaining_ms)),
+            None => self.end_ms.filter(|end_ms| now_ms < *end_ms),
+        }
+    }
 }
 
 /// Orders the topology's revocations and their records in object storage.
@@ -111,6 +125,8 @@ pub enum Update {
         activation_count: u64,
         /// The minimum for [`DeleteDeferral::end_ms`].
         end_ms: u64,
+        /// The value for [`DeleteDeferral::remaining_ms`].
+        duration_ms: Option<u64>,
     },
     /// An operator has declared that no other copy of the nodes' disks will run again.
     EndDeferral {
@@ -154,17 +170,18 @@ impl Topology {
                 storage.addresses.record_report(node_id, address, evidence, &host_ids);
             }
             Update::ConfirmAddress(address) => _ = storage.confirmed_addresses.insert(address),
-            Update::BeginDeferral { activation_count, end_ms } => {
+            Update::BeginDeferral { activation_count, end_ms, duration_ms } => {
                 if activation_count == storage.deferral.activation_count {
                     // The end identifies a deferral, so it grows even if a clock is behind.
                     let next_end_ms = storage.deferral.end_ms.map(|end| end.saturating_add(1));
                     storage.deferral.end_ms = next_end_ms.max(Some(end_ms));
+                    storage.deferral.remaining_ms = duration_ms;
                 }
             }
             Update::EndDeferral { activation_count } => {
                 if activation_count == storage.deferral.activation_count {
                     let activation_count = activation_count.wrapping_add(1);
-                    storage.deferral = DeleteDeferral { end_ms: None, activation_count };
+                    storage.deferral = DeleteDeferral { activation_count, ..Default::default() };
                 }
             }
             Update::ProposeStoreSetId(id) => _ = storage.store_set_id.get_or_insert(id),
@@ -228,8 +245,11 @@ mod tests {
     #[test]
     fn delayed_updates_neither_begin_nor_end_a_deferral() {
         let mut topology = build_topology();
-        let build_begin =
-            |activation_count, end_ms| Update::BeginDeferral { activation_count, end_ms };
+        let build_begin = |activation_count, end_ms| Update::BeginDeferral {
+            activation_count,
+            end_ms,
+            duration_ms: None,
+        };
         for (update, expected_end_ms) in [
             (build_begin(0, 100), Some(100)),
             (build_begin(0, 50), Some(101)),

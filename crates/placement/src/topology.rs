@@ -197,7 +197,11 @@ impl Topology {
 
     /// Returns how often the metadata group has been forced.
     pub fn get_era(&self) -> u64 {
-        self.version >> ERA_SHIFT
+        Self::extract_era(self.version)
+    }
+
+    pub(crate) fn extract_era(version: u64) -> u64 {
+        version >> ERA_SHIFT
     }
 
     /// Returns the successor that is newer than every topology of an era before `era`.

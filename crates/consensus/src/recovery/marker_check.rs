@@ -18,6 +18,8 @@ pub(super) struct MarkerCheck {
     /// One of two voters also looks for the marker of a force.
     loads: Vec<MarkerRequest<bool>>,
     optional_deadline: Instant,
+    /// Starts with the first call of `denies_replacement_on_all_disks`.
+    load_from_all_disks: Option<MarkerRequest<bool>>,
 }
 
 /// Returns the id of the marker that the voter `node_id` must look for under `membership`.
@@ -49,17 +51,26 @@ impl MarkerCheck {
                 .map(|id| markers.start_load(id))
                 .collect(),
                 optional_deadline,
+                load_from_all_disks: None,
             });
         }
     }
 
     pub fn is_found(&self) -> bool {
-        self.loads.iter().any(|load| load.get_result() == Some(&true))
+        let mut loads = self.loads.iter().chain(&self.load_from_all_disks);
+        loads.any(|load| load.get_result() == Some(&true))
     }
 
     /// Returns whether object storage has answered that neither of the two voters was replaced.
     pub fn denies_replacement(&self) -> bool {
         self.loads[0].get_result() == Some(&false)
+    }
+
+    /// Like [`Self::denies_replacement`], but a marker whose only copies are on a dead machine and on
+    /// a disk that was rolled back is not missed.
+    pub fn denies_replacement_on_all_disks(&mut self, markers: &Markers) -> bool {
+        let start_load = || markers.start_load_from_all_disks(self.log_id);
+        self.load_from_all_disks.get_or_insert_with(start_load).get_result() == Some(&false)
     }
 
     /// Returns whether the recovery must still wait for the result.

@@ -29,9 +29,11 @@ pub(crate) fn send_report(
     last_log_id: Option<LogId>,
     is_running: bool,
     leader_bound: Option<LogId>,
+    has_verified_log: bool,
 ) {
     let report = context.read_log(|log| {
-        let mut report = Report { is_running, leader_bound, ..Report::from_log(log) };
+        let mut report =
+            Report { is_running, leader_bound, has_verified_log, ..Report::from_log(log) };
         if let Some(last_log_id) = last_log_id {
             report.attach_page(log, last_log_id);
         }
@@ -60,6 +62,8 @@ pub(crate) struct Recovery {
     answered_nodes: BTreeSet<NodeId>,
     /// The nodes whose latest report came from a running replica.
     running_nodes: BTreeSet<NodeId>,
+    /// The nodes whose latest report came from a disk that is known to be no older copy.
+    verified_nodes: BTreeSet<NodeId>,
     blocked_time: Instant,
     copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
@@ -80,6 +84,7 @@ impl Recovery {
             retry_times: BTreeMap::new(),
             answered_nodes: BTreeSet::new(),
             running_nodes: BTreeSet::new(),
+            verified_nodes: BTreeSet::new(),
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
             copy: None,
             marker_check: None,
@@ -160,6 +165,10 @@ impl Recovery {
                 true => self.running_nodes.insert(sender),
                 false => self.running_nodes.remove(&sender),
             };
+            match report.has_verified_log {
+                true => self.verified_nodes.insert(sender),
+                false => self.verified_nodes.remove(&sender),
+            };
             let cursor = self.get_copy_cursor(sender);
             if let Some(page) = report.page.take().filter(|page| Some(page.cursor) == cursor) {
                 self.retry_times.remove(&sender);
@@ -180,6 +189,7 @@ impl Recovery {
         markers: &Markers,
         seed_nodes: &BTreeSet<NodeId>,
         mut lost_nodes: BTreeSet<NodeId>,
+        has_verified_log: bool,
     ) -> RecoveryOutcome {
         self.blocker = None;
         if let Some(&node_id) = lost_nodes.iter().find(|id| self.get_copy_cursor(**id).is_some()) {
@@ -237,6 +247,20 @@ impl Recovery {
                 if self.blocker.is_some()
                     || needs_members
                     || (check.is_found() && !have_all_answered)
+                {
+                    return RecoveryOutcome::Pending;
+                }
+                // A voter on an older disk has lost its machine's copy of the marker too, and the
+                // other copy may be on the silent member's machine.
+                let is_verified = |node_id: &NodeId| match *node_id == context.node_id {
+                    true => has_verified_log,
+                    false => self.verified_nodes.contains(node_id),
+                };
+                if !is_sole_voter
+                    && voters.is_disjoint(&self.running_nodes)
+                    && !voters.iter().all(is_verified)
+                    && let Some(check) = &mut self.marker_check
+                    && !check.denies_replacement_on_all_disks(markers)
                 {
                     return RecoveryOutcome::Pending;
                 }

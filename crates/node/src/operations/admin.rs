@@ -214,8 +214,9 @@ async fn purge_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
     retire_name(context.node, context.shard, &volume.name, id).await?;
     context.shard.purge_volume(id).await?;
     tracing::warn!(volume = volume.name, %id, device = context.claims.device, "purged a volume");
-    let ownership = super::cluster::get_ownership(context.node);
-    ownership.wait_for_acceptance().await;
-    let Some(end_ms) = ownership.get_deferral_end_ms() else { return Ok(()) };
+    super::cluster::get_ownership(context.node).wait_for_acceptance().await;
+    let Some(end_ms) = super::cluster::estimate_deferral_end_ms(context.node) else {
+        return Ok(());
+    };
     context.sink.send_frame(&Frame::Admin(AdminReply::DeletesDeferred { end_ms })).await
 }

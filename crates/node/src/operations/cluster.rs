@@ -22,8 +22,8 @@ mod ownership;
 mod revocations;
 
 pub use location::Location;
-pub use ownership::get_ownership;
 use ownership::{activate_location, run_ownership_monitor};
+pub use ownership::{estimate_deferral_end_ms, get_ownership};
 use revocations::{follow_revocations, list_revoked_devices, store_revocation_state};
 
 use super::Context;
@@ -52,6 +52,10 @@ pub async fn run_cluster_operation(
             let device = match serde_json::from_str(json) {
                 Ok(Change::RestoreDevice(device)) => device,
                 Ok(Change::ActivateNode(_)) => return activate_location(node, change).await,
+                Ok(Change::RaiseClusterVersion(_)) => {
+                    change.await?;
+                    return Box::pin(crate::names::share_deleted_names(node)).await;
+                }
                 _ => return change.await,
             };
             // Before a rebuild, the change could not be stored, and would still undo the revocation.
@@ -98,7 +102,8 @@ pub async fn run_cluster_operation(
         }
         ClusterOperation::RevokeDevice { device, .. } => store_revocation_state(node, device).await,
         ClusterOperation::Rebuild(options) if !options.is_dry_run => {
-            crate::names::repair_all_shards(node).await
+            crate::names::repair_all_shards(node).await?;
+            Box::pin(crate::names::share_deleted_names(node)).await
         }
         _ => Ok(()),
     }
@@ -159,6 +164,9 @@ pub fn check_readiness(node: &Node) -> Result<(), String> {
     }
     if shards.iter().any(|shard| shard.is_unverified() && shard.get_status().is_serving) {
         return Err("the objects of a forced shard have not been verified".to_owned());
+    }
+    if get_ownership(node).is_awaiting_approval() {
+        return Err("no running node has approved this start yet".to_owned());
     }
     if !node.topology.knows_revocations() {
         return Err("the revoked devices have not been read from object storage".to_owned());
@@ -260,7 +268,7 @@ async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Valu
     }
     status["hot_volumes"] = json!(hot_volumes);
     status["shards"] = shards.into();
-    status["deletes_deferred_until_ms"] = get_ownership(node).get_deferral_end_ms().into();
+    status["deletes_deferred_until_ms"] = estimate_deferral_end_ms(node).into();
     Ok(status)
 }
 

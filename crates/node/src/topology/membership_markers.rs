@@ -73,6 +73,11 @@ impl MarkerStore for MembershipMarkers {
         Ok(self.read_object(&path, AbsenceRule::AllLiveStores).await?.is_some())
     }
 
+    async fn has_marker_on_any_disk(&self, id: MarkerId) -> Result<bool, BoxError> {
+        let path = self.resolve_path(id).await?;
+        Ok(self.read_object(&path, AbsenceRule::AllStores).await?.is_some())
+    }
+
     async fn claim_resumption(&self, claim: ResumptionClaim) -> Result<bool, BoxError> {
         let ResumptionClaim { era_end, node_id, incarnation, nonce } = claim;
         let prefix = self.resolve_prefix(era_end.group_id).await?;

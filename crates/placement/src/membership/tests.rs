@@ -56,6 +56,14 @@ fn leaving_voter_stays_until_every_assigned_replica_can_vote() {
     assert_eq!(select_step(&[1, 2, 3, 4], &[], &[], false), None);
 }
 
+#[test]
+fn two_voters_keep_a_learner_until_its_successor_answers() {
+    assert_eq!(select_step(&[1, 2], &[4], &[4], true), Some(Step::AddLearner(3)));
+    assert_eq!(select_step(&[1, 2], &[3, 4], &[3, 4], true), None);
+    assert_eq!(select_step(&[1, 2], &[3, 4], &[4], true), Some(Step::RemoveLearner(4)));
+    assert_eq!(select_step(&[1, 2, 3], &[4], &[4], true), Some(Step::RemoveLearner(4)));
+}
+
 /// Nine nodes. Node N is in zone N % `zone_count`.
 fn build_topology(zone_count: u64) -> Topology {
     let mut topology = Topology::default();

@@ -18,8 +18,8 @@ use super::{CHALLENGE_TIMEOUT, Ownership, POLL_INTERVAL};
 pub(super) const DEFERRAL_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 impl Ownership {
-    /// Returns the Unix time in milliseconds until which deletes are deferred, if they are now.
-    /// A later deferral has a later end.
+    /// If deletes are deferred now, returns the Unix time in milliseconds at which that was expected to
+    /// end when it began. A later deferral has a later end.
     pub fn get_deferral_end_ms(&self) -> Option<u64> {
         self.0.metadata.get()?.get_deferral_end_ms()
     }

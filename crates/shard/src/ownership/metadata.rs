@@ -34,6 +34,12 @@ pub trait ClusterMetadata: Send + Sync {
     async fn commit_deferral(&self, activation_count: u64, duration: Duration) -> Result<()>;
     /// Commits the end of the deferral, and increments the activation count.
     async fn commit_activation(&self) -> Result<()>;
-    /// Returns the Unix time in milliseconds at which the deferral ends, unless it has ended.
+    /// Returns the Unix time in milliseconds at which the deferral was expected to end when it began,
+    /// unless it has ended.
     fn get_deferral_end_ms(&self) -> Option<u64>;
+    /// Lists the peer addresses of the cluster's nodes.
+    fn list_addresses(&self) -> BTreeSet<String>;
+    /// Returns one of another cluster's peer `addresses` that accepts connections, and does not now
+    /// belong to a node of this cluster.
+    async fn find_listening_address(&self, addresses: BTreeSet<String>) -> Option<String>;
 }

@@ -184,6 +184,9 @@ impl Ownership {
     /// Probes object storage, follows its owner and answers challenges, until it is dropped.
     pub async fn run_monitor(&self, metadata: Arc<dyn ClusterMetadata>) {
         _ = self.0.metadata.set(metadata.clone());
+        if metadata.get_claim().is_some() {
+            self.expect_approval();
+        }
         let follow_owner = async {
             _ = self.0.cluster_id.set(metadata.get_cluster_id().await);
             loop {

@@ -18,11 +18,15 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Error, Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep};
 
-use super::{CHALLENGE_TIMEOUT, Claimable, OwnerRecord, Ownership, deferral::DEFERRAL_DURATION};
+use super::{
+    CHALLENGE_TIMEOUT, Claimable, OwnerRecord, Ownership, POLL_INTERVAL,
+    deferral::DEFERRAL_DURATION,
+};
+use crate::checkpoint::convert_storage_error;
 
 const MARKER_PREFIX: &str = "owners/starts/";
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -76,6 +80,11 @@ fn parse_markers(paths: &BTreeSet<Path>) -> BTreeSet<Marker> {
     paths.iter().filter_map(Marker::parse_path).collect()
 }
 
+fn is_unanswered_request(marker: &Marker, markers: &BTreeSet<Marker>) -> bool {
+    marker.stage == Stage::Requested
+        && Stage::ALL[1..].iter().all(|&stage| !markers.contains(&marker.with_stage(stage)))
+}
+
 /// What a process knows of its own start and of those of others.
 #[derive(Debug, Default)]
 pub(super) struct StartState {
@@ -85,6 +94,10 @@ pub(super) struct StartState {
     start_id: Option<u64>,
     /// Its value at the first attempt. A later activation covers this start.
     activation_count: Option<u64>,
+    /// The content of the `accepted` marker, which must be equal in every attempt.
+    addresses: Option<BTreeSet<String>>,
+    /// Until when [`Ownership::is_awaiting_approval`] holds.
+    approval_deadline: Option<Instant>,
     /// The start ids that were found in the metadata, which a force may roll back.
     known_ids: BTreeSet<u64>,
     /// When each request and answer was first listed.
@@ -107,6 +120,18 @@ impl Ownership {
 
     pub(super) fn is_accepted(&self) -> bool {
         self.0.start.lock().is_accepted
+    }
+
+    /// Returns whether a running node may be about to approve this process's start. If that node were
+    /// restarted first, none might remain, and the cluster would defer deletes.
+    pub fn is_awaiting_approval(&self) -> bool {
+        let start = self.0.start.lock();
+        !start.is_accepted && start.approval_deadline.is_some_and(|it| Instant::now() < it)
+    }
+
+    pub(super) fn expect_approval(&self) {
+        let deadline = Instant::now() + CHALLENGE_TIMEOUT + POLL_INTERVAL;
+        self.0.start.lock().approval_deadline = Some(deadline);
     }
 
     fn fence_process(&self) -> Error {
@@ -150,7 +175,10 @@ impl Ownership {
             // The process that has approved may have begun a deferral.
             false => metadata.commit_start_ids(Vec::new()).await?,
         }
-        self.create_marker(&request.with_stage(Stage::Accepted).to_path()).await?;
+        let addresses =
+            self.0.start.lock().addresses.get_or_insert_with(|| metadata.list_addresses()).clone();
+        let path = request.with_stage(Stage::Accepted).to_path();
+        self.create_record(&path, &addresses).await.map_err(convert_storage_error)?;
         self.0.start.lock().is_accepted = true;
         // The new marker fences every process that those markers fenced.
         self.delete_markers(predecessors).await;
@@ -172,6 +200,12 @@ impl Ownership {
             if !markers.contains(&request) {
                 bail!(Unavailable, "the start request {} has expired", request.to_path());
             }
+            // If every node is asking, none can answer.
+            let request_count =
+                markers.iter().filter(|it| is_unanswered_request(it, &markers)).count();
+            if request_count >= self.0.metadata.wait().await.list_addresses().len() {
+                self.0.start.lock().approval_deadline = None;
+            }
             let is_approved = markers.contains(&request.with_stage(Stage::Approved));
             if is_last_listing || is_approved {
                 return Ok(is_approved);
@@ -187,9 +221,6 @@ impl Ownership {
         paths: &BTreeSet<Path>,
     ) -> Result<()> {
         let markers = parse_markers(paths);
-        let is_unanswered = |request: &Marker| {
-            Stage::ALL[1..].iter().all(|&stage| !markers.contains(&request.with_stage(stage)))
-        };
         let current = markers.iter().filter(|marker| marker.generation == owner.generation);
         for marker in current.clone().filter(|marker| marker.stage == Stage::Accepted) {
             let is_known = self.0.start.lock().known_ids.contains(&marker.start_id);
@@ -198,13 +229,31 @@ impl Ownership {
             }
             self.0.start.lock().known_ids.insert(marker.start_id);
         }
-        for request in current.filter(|it| it.stage == Stage::Requested && is_unanswered(it)) {
+        for request in current.filter(|it| is_unanswered_request(it, &markers)) {
             let is_own = self.is_own_start(request.start_id).await?;
             let stage = if is_own { Stage::Approved } else { Stage::Refused };
             self.create_marker(&request.with_stage(stage).to_path()).await?;
         }
         self.delete_markers(self.select_expired_markers(&markers)).await;
         Ok(())
+    }
+
+    /// Returns the peer addresses in the `accepted` markers of `owner`.
+    pub(super) async fn read_owner_addresses(
+        &self,
+        owner: OwnerRecord,
+    ) -> Result<BTreeSet<String>> {
+        let mut addresses = BTreeSet::new();
+        for marker in parse_markers(&self.list_paths("owners").await?) {
+            if (marker.generation, marker.stage) == (owner.generation, Stage::Accepted) {
+                match self.read_record::<BTreeSet<String>>(&marker.to_path()).await {
+                    // The markers of releases 0.2.0 and 0.4.0 are empty.
+                    Err(error) if error.kind == ErrorKind::Corrupt => {}
+                    result => addresses.extend(result?),
+                }
+            }
+        }
+        Ok(addresses)
     }
 
     async fn is_own_start(&self, start_id: u64) -> Result<bool> {

@@ -2,6 +2,7 @@
 //!
 //! An owner that cannot reach the storage looks like a stopped one, so the operator declares that
 //! it has stopped. A running owner answers each *challenge* object, which refutes that declaration.
+//! So does a server that listens at one of the peer addresses in the owner's start markers.
 
 use lazypage_core::{Result, bail};
 use object_store::{ObjectStoreExt, path::Path};
@@ -18,7 +19,7 @@ const COMPLETE_REVOCATIONS_PATH: &str = "owners/complete-revocations";
 /// An operator's request for [`Ownership::take_over_storage`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Takeover<'a> {
-    /// Skips the challenge.
+    /// Skips the challenge and the probe of the owner's addresses.
     pub force: bool,
     /// The devices that the previous owner had revoked. Required if the storage may lack some.
     pub revoked_devices: Option<&'a [String]>,
@@ -47,10 +48,13 @@ impl Ownership {
             );
         }
         // If the owner has changed, a concurrent call may have taken over, and answered the challenge.
-        if !force && self.is_owner_running().await? && self.read_owner().await?.0 == previous {
+        if !force
+            && let Some(evidence) = self.find_running_owner(previous).await?
+            && self.read_owner().await?.0 == previous
+        {
             bail!(
                 InvalidArgument,
-                "the cluster that owns the object storage is running; stop its nodes; --force \
+                "the cluster that owns the object storage {evidence}; stop its nodes; --force \
                  fences it and loses any commit after its last checkpoint; --dry-run tests a \
                  rebuild without effect"
             );
@@ -78,11 +82,19 @@ impl Ownership {
         is_answered
     }
 
-    /// A cluster of release 0.1.0 answers no challenge, so a new checkpoint counts as an answer.
-    async fn is_owner_running(&self) -> Result<bool> {
+    /// Describes the evidence that `owner` runs, if there is any. A cluster of release 0.1.0 answers no
+    /// challenge, so a new checkpoint counts as an answer.
+    async fn find_running_owner(&self, owner: Option<OwnerRecord>) -> Result<Option<String>> {
         let checkpoints = self.list_paths("checkpoints").await?;
-        Ok(self.send_challenge().await?
-            || !self.list_paths("checkpoints").await?.is_subset(&checkpoints))
+        if self.send_challenge().await?
+            || !self.list_paths("checkpoints").await?.is_subset(&checkpoints)
+        {
+            return Ok(Some("is running".to_owned()));
+        }
+        let Some(owner) = owner else { return Ok(None) };
+        let addresses = self.read_owner_addresses(owner).await?;
+        let address = self.0.metadata.wait().await.find_listening_address(addresses).await;
+        Ok(address.map(|it| format!("may be running, since a server listens at its address {it}")))
     }
 
     async fn store_revocations(&self, devices: &[String]) -> Result<()> {

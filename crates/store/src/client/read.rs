@@ -33,6 +33,8 @@ pub enum AbsenceRule {
     /// Every store outside one failure domain denies it. This does not wait for `dead_timeout`, but
     /// misses an object that is only in that domain because another store has just lost its disk.
     AllButOneDomain,
+    /// Every store denies it, even a dead one. This also holds if one store's disk is an older copy.
+    AllStores,
 }
 
 impl StoreClient {
@@ -97,7 +99,7 @@ impl StoreClient {
         });
         let mut required_stores = match absence_rule {
             AbsenceRule::AllLiveStores => self.topology.list_required_stores(),
-            AbsenceRule::AllButOneDomain => members.clone(),
+            AbsenceRule::AllButOneDomain | AbsenceRule::AllStores => members.clone(),
         };
         let mut stores = stores.into_iter().cloned();
         let mut reads = FuturesUnordered::new();

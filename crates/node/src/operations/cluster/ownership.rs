@@ -2,18 +2,26 @@
 
 mod health;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use lazypage_core::{Result, bail};
 use lazypage_placement::{Directory, NodeAddress, Placement, Update};
 use lazypage_shard::{ClusterId, ClusterMetadata, Ownership};
-use tokio::time::sleep;
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::{sleep, timeout},
+};
 
 use self::health::run_health_monitor;
 use super::Location;
 use crate::{clock::Clock, node::Node, topology::convert_placement_error};
 
+/// The timeout for resolving an address of a previous owner, and for connecting to it.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// From this cluster version, the metadata group counts the time of a deferral of deletes.
+const COUNTED_DEFERRAL_CLUSTER_VERSION: u32 = 5;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Metadata {
@@ -36,6 +44,11 @@ impl Metadata {
     async fn submit_update(&self, update: Update) -> Result<()> {
         self.placement.submit_update(update).await.map_err(convert_placement_error)
     }
+}
+
+async fn resolve_address(address: &String) -> Vec<SocketAddr> {
+    let lookup = timeout(PROBE_TIMEOUT, lookup_host(address)).await;
+    lookup.into_iter().flatten().flatten().collect()
 }
 
 #[async_trait]
@@ -107,8 +120,11 @@ impl ClusterMetadata for Metadata {
     }
 
     async fn commit_deferral(&self, activation_count: u64, duration: Duration) -> Result<()> {
-        let end_ms = self.clock.read_time_ms().saturating_add(duration.as_millis() as u64);
-        self.submit_update(Update::BeginDeferral { activation_count, end_ms }).await
+        let duration_ms = duration.as_millis() as u64;
+        let end_ms = self.clock.read_time_ms().saturating_add(duration_ms);
+        let is_counted = self.directory.has_cluster_version(COUNTED_DEFERRAL_CLUSTER_VERSION);
+        let duration_ms = is_counted.then_some(duration_ms);
+        self.submit_update(Update::BeginDeferral { activation_count, end_ms, duration_ms }).await
     }
 
     async fn commit_activation(&self) -> Result<()> {
@@ -118,9 +134,33 @@ impl ClusterMetadata for Metadata {
     }
 
     fn get_deferral_end_ms(&self) -> Option<u64> {
-        let end_ms = self.directory.get_topology().storage.deferral.end_ms;
-        end_ms.filter(|end_ms| self.clock.read_time_ms() < *end_ms)
+        let deferral = self.directory.get_topology().storage.deferral;
+        deferral.estimate_end_ms(self.clock.read_time_ms()).and(deferral.end_ms)
     }
+
+    fn list_addresses(&self) -> BTreeSet<String> {
+        self.directory.get_topology().list_peer_addresses()
+    }
+
+    async fn find_listening_address(&self, addresses: BTreeSet<String>) -> Option<String> {
+        let own_names = self.list_addresses();
+        let own_addresses = join_all(own_names.iter().map(resolve_address)).await.concat();
+        let probes = addresses.difference(&own_names).map(async |address| {
+            let resolved = resolve_address(address).await;
+            if resolved.iter().any(|it| own_addresses.contains(it)) {
+                return None;
+            }
+            let attempts = resolved.iter().map(|it| timeout(PROBE_TIMEOUT, TcpStream::connect(it)));
+            join_all(attempts).await.into_iter().flatten().flatten().next().map(|_| address.clone())
+        });
+        join_all(probes).await.into_iter().flatten().next()
+    }
+}
+
+/// Returns the expected Unix time in milliseconds until which deletes are deferred, if they are now.
+pub fn estimate_deferral_end_ms(node: &Node) -> Option<u64> {
+    let deferral = node.topology.directory.get_topology().storage.deferral;
+    deferral.estimate_end_ms(node.clock.read_time_ms())
 }
 
 pub fn get_ownership(node: &Node) -> &Ownership {

@@ -130,6 +130,14 @@ impl ClusterMetadata for TestMetadata {
         let now_ms = self.start_time.elapsed().as_millis() as u64;
         self.deferral_end_ms.lock().filter(|end_ms| now_ms < *end_ms)
     }
+
+    fn list_addresses(&self) -> BTreeSet<String> {
+        (1..=3).map(|node_id| format!("node{node_id}")).collect()
+    }
+
+    async fn find_listening_address(&self, _: BTreeSet<String>) -> Option<String> {
+        None
+    }
 }
 
 pub struct TestShard {
