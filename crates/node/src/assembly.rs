@@ -117,6 +117,8 @@ impl Node {
             prelude_cache: PreludeCache::new(tuning.memory_cache_bytes / PRELUDE_CACHE_DIVISOR),
             offloader: Default::default(),
             watched_volumes: Default::default(),
+            detached_writes: Default::default(),
+            unsent_recordings: Default::default(),
             math_checked_volume_ids: quick_cache::sync::Cache::new(1 << 16),
             sequencers: Sequencers::new(inline_pool.clone(), parts.clock),
             inline_pool,

@@ -1,6 +1,12 @@
 //! What every step of a request needs.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{BoxFuture, Either};
 use lazypage_core::{Access, Digest, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
@@ -9,7 +15,7 @@ use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 use tokio::time::Instant;
 
-use crate::{admission::ScheduledRequest, memory::Reservation, node::Node};
+use crate::{admission::ScheduledRequest, detachment::Detachment, memory::Reservation, node::Node};
 
 /// Well below the time after which a device hedges an unanswered request.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,9 +27,23 @@ pub struct Context<'a> {
     pub claims: &'a Claims,
     pub sink: &'a FrameSink,
     pub memory: &'a Arc<Reservation>,
+    pub state: &'a RequestState,
+}
+
+/// What the steps of a request report to the code that serves its call.
+#[derive(Default)]
+pub struct RequestState {
+    pub detachment: Detachment,
+    /// Whether a long recording has finished a script since the last progress frame.
+    pub has_recording_progress: AtomicBool,
 }
 
 impl Context<'_> {
+    /// Returns whether the call is cancelled, and the request is not detached from it.
+    pub fn must_stop(&self) -> bool {
+        self.sink.is_cancelled() && !self.state.detachment.try_detach(&self.node.detached_writes)
+    }
+
     /// Returns whether the token may read the snapshots and results that were not given to its device.
     pub fn may_read_history(&self) -> bool {
         self.claims.access >= Access::Write
@@ -56,14 +76,17 @@ impl Context<'_> {
         self.wait_with_frames(event, move || is_advancing().then_some(Frame::Progress))
     }
 
-    /// Runs `operation`, with the permits of `scheduled`. While its reads from object storage complete,
-    /// the device does not time out. While it waits for a permit, the device sends no hedge.
+    /// Runs `operation`, with the permits of `scheduled`. While its reads from object storage or
+    /// the scripts of its recording complete, the device does not time out. While it waits for a permit,
+    /// the device sends no hedge.
     pub async fn run_with_progress<T>(
         &self,
         mut operation: BoxFuture<'_, T>,
         scheduled: Option<ScheduledRequest<'_>>,
     ) -> T {
-        let create_frame = || match take_read_progress() {
+        let create_frame = || match take_read_progress()
+            | self.state.has_recording_progress.swap(false, Relaxed)
+        {
             true => Some(Frame::StorageProgress),
             false => scheduled.as_ref()?.is_queued().then_some(Frame::Progress),
         };

@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod context;
 mod cpu_time;
+mod detachment;
 mod forwarding;
 mod memory;
 mod names;

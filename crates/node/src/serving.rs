@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lazypage_core::{
-    Error, ErrorKind, Result, bail,
+    Error, ErrorKind, Result, error,
     wire::{Frame, Request},
 };
 use lazypage_shard::Shard;
@@ -12,7 +12,7 @@ use lazypage_transport::{hash_endpoint, server::FrameSink, token::Claims};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    context::Context,
+    context::{Context, RequestState},
     cpu_time::charge_future,
     node::Node,
     operations::{cluster::run_shard_part, run_operation},
@@ -34,7 +34,8 @@ pub async fn serve_request(
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let starts_wake = is_first_request && matches!(request, Request::Volume { .. });
     let may_change_state = request.may_change_state();
-    let context = Context { node, shard, claims: &claims, sink, memory: &memory };
+    let state = &RequestState::default();
+    let context = Context { node, shard, claims: &claims, sink, memory: &memory, state };
     let work = async {
         let (volume, operation) = match request {
             Request::Volume { volume, operation } => (volume, operation),
@@ -58,7 +59,12 @@ pub async fn serve_request(
         }
     };
     let work = charge_future(shard, work);
-    let result = keep_alive(node, &token, &claims, expiry, interval, sink, work).await;
+    let watchdog = run_watchdog(node, &token, &claims, expiry, interval, sink);
+    let cancellation = async {
+        sink.wait_for_cancellation().await;
+        Box::pin(state.detachment.delay_cancellation(&node.detached_writes)).await;
+    };
+    let result = run_until_interrupted(work, watchdog, cancellation).await;
     let result = result.unwrap_or_else(|error| Err(error.with_possible_effect(may_change_state)));
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
@@ -110,24 +116,46 @@ pub fn keep_alive(
     sink: &FrameSink,
     work: impl Future<Output = Result<()>>,
 ) -> impl Future<Output = Result<Result<()>>> {
-    let watchdog = async move {
-        loop {
-            sleep(interval).await;
-            check_claims(node, claims)?;
-            match node.token_verifier.verify_token(token, node.clock.read_time()) {
-                Err(error)
-                    if error.kind == ErrorKind::TokenExpired && expiry == Expiry::Ignored => {}
-                result => drop(result?),
-            }
-            // A device that does not read must not stop these checks.
-            timeout(interval, sink.send_frame(&Frame::KeepAlive)).await.unwrap_or(Ok(()))?;
+    let watchdog = run_watchdog(node, token, claims, expiry, interval, sink);
+    run_until_interrupted(work, watchdog, sink.wait_for_cancellation())
+}
+
+/// Returns the error with which `token` has become invalid. See [`keep_alive`].
+async fn run_watchdog(
+    node: &Node,
+    token: &str,
+    claims: &Claims,
+    expiry: Expiry,
+    interval: Duration,
+    sink: &FrameSink,
+) -> Error {
+    loop {
+        sleep(interval).await;
+        if let Err(error) = check_claims(node, claims) {
+            return error;
         }
-    };
-    let cancellation = async {
-        sink.wait_for_cancellation().await;
-        bail!(Unavailable, "the call was cancelled")
-    };
-    race_futures(work.map(Ok), race_futures(watchdog, cancellation))
+        match node.token_verifier.verify_token(token, node.clock.read_time()) {
+            Err(error) if error.kind == ErrorKind::TokenExpired && expiry == Expiry::Ignored => {}
+            Err(error) => return error,
+            Ok(_) => {}
+        }
+        // A device that does not read must not stop these checks.
+        _ = timeout(interval, sink.send_frame(&Frame::KeepAlive)).await;
+    }
+}
+
+fn run_until_interrupted(
+    work: impl Future<Output = Result<()>>,
+    watchdog: impl Future<Output = Error>,
+    cancellation: impl Future<Output = ()>,
+) -> impl Future<Output = Result<Result<()>>> {
+    let cancellation = cancellation.map(|()| describe_cancellation());
+    race_futures(work.map(Ok), race_futures(watchdog, cancellation).map(Err))
+}
+
+/// Returns the error that ends a cancelled call.
+pub fn describe_cancellation() -> Error {
+    error!(Unavailable, "the call was cancelled")
 }
 
 /// Counts a failed request in the metrics.

@@ -10,6 +10,8 @@ use crate::Client;
 
 /// A callback that returns expired tokens must not cause an endless loop.
 const MAX_REFRESH_COUNT: u32 = 2;
+/// After this many attempts that have reported progress and then failed, reports extend no deadline.
+const MAX_FAILED_EXTENSION_COUNT: u32 = 8;
 
 pub(crate) struct Retry {
     timeout: Duration,
@@ -17,6 +19,9 @@ pub(crate) struct Retry {
     deadline: Cell<Duration>,
     /// The transport's count when `deadline` was last set.
     storage_progress_count: Cell<u64>,
+    /// Whether a report has extended `deadline` since the last failure.
+    is_extended: Cell<bool>,
+    failed_extension_count: u32,
     backoff: Backoff,
     token: Arc<str>,
     refresh_count: u32,
@@ -34,6 +39,8 @@ impl Retry {
             client: engine.client.clone(),
             deadline: engine.get_time().saturating_add(timeout).into(),
             storage_progress_count: engine.client.transport.count_storage_progress().into(),
+            is_extended: false.into(),
+            failed_extension_count: 0,
             backoff: Backoff::default(),
             token: engine.client.get_token(),
             refresh_count: 0,
@@ -45,13 +52,15 @@ impl Retry {
         self.timeout
     }
 
-    /// The deadline moves while a server reports reads from object storage for this client, unless the
-    /// caller has asked for a shorter timeout than the client's.
+    /// The deadline moves while a server reports reads from object storage or recorded writes for this
+    /// client, unless the caller has asked for a shorter timeout than the client's.
     pub fn get_deadline(&self) -> Duration {
         let count = self.client.transport.count_storage_progress();
         if self.storage_progress_count.replace(count) != count
             && self.timeout >= self.client.get_call_timeout()
+            && self.failed_extension_count < MAX_FAILED_EXTENSION_COUNT
         {
+            self.is_extended.set(true);
             self.deadline
                 .set(self.client.platform.get_monotonic_time().saturating_add(self.timeout));
         }
@@ -65,6 +74,7 @@ impl Retry {
 
     /// Sets the error that a timeout reports.
     pub fn set_error(&mut self, error: Error) {
+        self.failed_extension_count += u32::from(self.is_extended.take());
         self.last_error = Some(error);
     }
 
@@ -96,7 +106,7 @@ impl Retry {
         if offline.is_some() || retry_time >= deadline {
             return Err(error);
         }
-        self.last_error = Some(error);
+        self.set_error(error);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! One exchange of a wake: the outbox, then any reservation, then the sync and its pages.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
@@ -27,12 +27,16 @@ use super::{
     math_indexes::{claim_math_check, rebuild_math_indexes},
     outbox::{convert_storage_damage, decide_writes, load_write},
     recording::{
-        RecordingBase, Recordings, check_before_recording, commit_without_recording, record_writes,
+        RecordingBase, Recordings, check_before_recording, commit_without_recording,
+        keep_unsent_recordings, record_writes,
     },
     retries::find_retried_writes,
     write::{Intent, Writer},
 };
-use crate::{admission::BacklogGuard, prefetch::send_prefetch, sequencer::Decision};
+use crate::{
+    admission::BacklogGuard, prefetch::send_prefetch, sequencer::Decision,
+    serving::describe_cancellation,
+};
 
 /// The longest reservation of a device. A holder that disappears delays the volume by this much.
 const MAX_RESERVATION: Duration = Duration::from_secs(3);
@@ -162,6 +166,7 @@ pub async fn run_exchange(
         let first_recorded = first_recorded.and_then(|index| references.get(usize::from(*index)));
         let lock = first_recorded.map(|reference| writer.lock_recording(reference.id));
         let recording_guard = OptionFuture::from(lock).await;
+        let mut digests = HashMap::new();
         if !record_indexes.is_empty() {
             let base = RecordingBase {
                 lsn: record_lsn,
@@ -185,9 +190,11 @@ pub async fn run_exchange(
                     &mut loaded_writes,
                     decisions.len(),
                     &record_indexes,
+                    &mut recordings,
                 )
                 .await
             {
+                digests.extend(loaded_writes.iter().map(|it| (it.reference.id, it.digest)));
                 let record =
                     record_writes(&writer, &mut loaded_writes, &record_indexes, base, &mut guards);
                 recordings = Box::pin(record).await.map_err(convert_storage_damage)?;
@@ -198,6 +205,11 @@ pub async fn run_exchange(
             decide_writes(context, &writer, decisions, loaded_writes, Guards::new(guards), ticket)
                 .await;
         drop(recording_guard);
+        context.state.detachment.end_writes();
+        if context.sink.is_cancelled() {
+            keep_unsent_recordings(&writer, &decisions, &digests, recordings);
+            return Err(describe_cancellation());
+        }
         refused_writes = list_refused_writes(references, &decisions);
         if let Some((ticket, ref reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);

@@ -14,10 +14,11 @@ mod retries;
 mod script_write;
 mod staged_script;
 mod subscriptions;
+pub mod unsent_recordings;
 mod write;
 
 use lazypage_core::{
-    Lsn, Result, VolumeId, bail,
+    Access, Lsn, Result, VolumeId, bail,
     wire::{Frame, Operation, VolumeRef},
 };
 use lazypage_shard::SnapshotView;
@@ -93,6 +94,11 @@ pub async fn run_operation(
     match operation {
         Operation::Exchange(exchange) => {
             let volume_id = context.resolve_volume(volume).await?;
+            // A migration may run for an hour, so its caller must be able to end it.
+            let is_migration = context.claims.access == Access::Admin && exchange.ticket.is_some();
+            if let Some(write) = exchange.writes.first().filter(|_| !is_migration) {
+                context.state.detachment.begin_writes(volume_id, write.reference.id);
+            }
             exchange::run_exchange(context, volume_id, exchange, backlog_guard).await
         }
         Operation::Fetch { lsn, prefetch } => {

@@ -88,7 +88,8 @@ pub async fn decide_writes(
         // On a busy volume each write queues anew, and a device that hears nothing sends all again.
         if index > 0 && Instant::now() >= send_time {
             let successes = take_final_successes(&mut decisions);
-            if send_outcomes(context, successes, &mut Recordings::new()).await.is_err() {
+            let result = send_outcomes(context, successes, &mut Recordings::new()).await;
+            if result.is_err() && (context.must_stop() || !context.sink.is_cancelled()) {
                 break;
             }
             send_time = Instant::now() + OUTCOME_INTERVAL;
@@ -104,7 +105,7 @@ pub async fn decide_writes(
             }
             _ => decide_write(writer, write, ticket, &dispositions, &mut guards).await,
         };
-        if context.sink.is_cancelled() {
+        if context.must_stop() {
             break;
         }
         guards.record_outcome(id, decision.as_ref().ok().map(|it| &it.outcome));

@@ -1,25 +1,34 @@
 //! Derives the expectations of `checked` writes in the exchange that carries them.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use lazypage_core::{
-    Error, ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error,
+    Digest, Error, ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, error,
     script::Script,
     wire::{WriteGuard, WriteRef},
 };
 use lazypage_executor::RunOptions;
 use lazypage_sequencer::{Disposition, TicketUse};
 use lazypage_shard::SnapshotView;
+use tokio::time::Instant;
 
 use super::{
     Context,
     outbox::{Decisions, LoadedWrite},
+    unsent_recordings::RecordingKey,
     write::{Intent, RecordingShortcut, Writer},
 };
 use crate::{
     sandbox::{Purpose, SqlSession},
     sequencer::{Decision, WriteView},
 };
+
+/// From this duration on, each finished script of a recording restarts the device's timeout.
+const LONG_RECORDING_TIME: Duration = Duration::from_secs(1);
 
 /// A script with its expectations. The error is final.
 pub type Recording = Result<Box<Script>>;
@@ -119,15 +128,17 @@ async fn has_prelude_succeeded(writer: &Writer<'_>, base: &RecordingBase) -> Res
 }
 
 /// Returns whether the `writes` at `indexes` are to be recorded. The first `decided_count` writes
-/// have a decision. If not, this replaces their intents: each has succeeded before, or stays undecided.
-/// So a repeated request, or one whose predecessor is missing, runs no SQL.
+/// have a decision. If not, this replaces their intents: each has an outcome, or stays undecided.
+/// So a repeated request, or one whose predecessor is missing, runs no SQL. `recordings` receives those
+/// of earlier refusals.
 pub async fn check_before_recording(
     writer: &Writer<'_>,
     writes: &mut [LoadedWrite],
     decided_count: usize,
     indexes: &[u16],
+    recordings: &mut Recordings,
 ) -> bool {
-    let result = is_recording_needed(writer, writes, decided_count, indexes).await;
+    let result = is_recording_needed(writer, writes, decided_count, indexes, recordings).await;
     let (error, first_index) = match result {
         Ok(true) => return true,
         Ok(false) => (error!(Unavailable, "the outcome of a repeated write was not applied"), None),
@@ -151,6 +162,7 @@ async fn is_recording_needed(
     writes: &[LoadedWrite],
     first_index: usize,
     indexes: &[u16],
+    recordings: &mut Recordings,
 ) -> Result<bool> {
     let Some(first_write) = writes.get(first_index) else { return Ok(false) };
     for earlier in first_write.after.iter().chain(&first_write.requires) {
@@ -160,11 +172,39 @@ async fn is_recording_needed(
     }
     // The last write is the least likely to have an outcome. A refusal is sent with its recording.
     for write in indexes.iter().rev().filter_map(|index| writes.get(usize::from(*index))) {
-        if !writer.has_succeeded(write.reference).await? {
-            return Ok(true);
+        if writer.has_succeeded(write.reference).await? {
+            continue;
+        }
+        let key = create_key(writer, write.reference.id, write.digest);
+        match writer.context.node.unsent_recordings.find_recording(&key) {
+            Some(recording) if writer.find_disposition(write.reference).await?.is_some() => {
+                recordings.insert(write.reference.id, recording);
+            }
+            _ => return Ok(true),
         }
     }
     Ok(false)
+}
+
+fn create_key(writer: &Writer<'_>, id: TransactionId, digest: Digest) -> RecordingKey {
+    (writer.volume_id, writer.context.claims.device.clone(), id, digest)
+}
+
+/// Keeps the `recordings` of the refusals among `decisions` for the repetition of a cancelled call.
+pub fn keep_unsent_recordings(
+    writer: &Writer<'_>,
+    decisions: &Decisions,
+    digests: &HashMap<TransactionId, Digest>,
+    mut recordings: Recordings,
+) {
+    for (id, decision) in decisions {
+        if let Ok(Decision { outcome: Outcome::Refused(_), .. }) = decision
+            && let Some((recording, digest)) = recordings.remove(id).zip(digests.get(id))
+        {
+            let key = create_key(writer, *id, *digest);
+            writer.context.node.unsent_recordings.insert_recording(key, recording);
+        }
+    }
 }
 
 /// Records the `writes` at `indexes` on `base`, each with the earlier writes applied. Each then
@@ -269,6 +309,7 @@ pub async fn record_writes(
 /// Runs each of `scripts` on top of the earlier ones, for the purpose that `get_purpose` gives its
 /// index. A recording has only what that purpose needs. If the changes of the leading scripts exceed
 /// the session's limit, or their recordings the request's memory, it returns those and that error.
+/// It does the same after a transient failure, so that the attempt decides the writes before it.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
@@ -276,14 +317,18 @@ async fn record_scripts(
     get_purpose: impl Fn(usize) -> Purpose,
 ) -> Result<(Vec<Recording>, Option<Error>)> {
     let mut session = SqlSession::new(context, view);
-    let mut recordings = Vec::new();
+    let (mut recordings, start_time) = (Vec::new(), Instant::now());
     for (index, script) in scripts.iter().enumerate() {
         let purpose = get_purpose(index);
         let skip_row_guards = purpose != Purpose::Expectations;
         let options = RunOptions { skip_row_guards, ..RunOptions::default() };
         let result = session.run_write(script, purpose, options, index + 1 < scripts.len()).await;
         let recording = match result.map_err(Error::from) {
-            Err(error) if error.kind == ErrorKind::LimitExceeded => {
+            Err(error)
+                if error.kind == ErrorKind::LimitExceeded
+                    || (error.kind.is_transient()
+                        && (0..index).any(|it| get_purpose(it) == Purpose::Expectations)) =>
+            {
                 return Ok((recordings, Some(error)));
             }
             result => result?,
@@ -294,6 +339,9 @@ async fn record_scripts(
             return Ok((recordings, Some(error)));
         }
         recordings.push(recording);
+        if start_time.elapsed() >= LONG_RECORDING_TIME {
+            context.state.has_recording_progress.store(true, Relaxed);
+        }
     }
     Ok((recordings, None))
 }

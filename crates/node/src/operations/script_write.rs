@@ -16,7 +16,8 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazypage_core::{
     Access, CompressedPage, ContentDigest, Error, ErrorKind, Result, TransactionId, bail, error,
-    script::Script, wire::Chunk,
+    script::Script,
+    wire::{Chunk, WriteRef},
 };
 use lazypage_executor::{RunMode, RunOptions, Sandbox};
 use lazypage_sequencer::Submission;
@@ -25,7 +26,9 @@ use lazypage_shard::{PageChange, SnapshotView};
 use super::write::{RecordingShortcut, Writer};
 use crate::{
     blocking::run_blocking,
-    sandbox::{Changes, Interruption, PageList, Priority, ScriptOutput, ScriptResult, SqlSession},
+    sandbox::{
+        Attempt, Changes, Interruption, PageList, Priority, ScriptOutput, ScriptResult, SqlSession,
+    },
     sequencer::{Action, RowCheck, ScriptRun, Turn, TurnResult, UncheckedRun, Verdict, WriteView},
 };
 
@@ -34,6 +37,8 @@ use crate::{
 const MAX_WARM_UP_COUNT: u32 = 8;
 /// The runs of a script in a worker that may each find another row rewritten or replaced.
 const MAX_ROW_CHECK_COUNT: u32 = 8;
+/// The same before its turn, where other commits can replace further rows during each run.
+const MAX_EARLY_ROW_CHECK_COUNT: u32 = 2;
 /// How long a script first keeps its worker while a reservation delays it. The time doubles up to
 /// the maximum, which exceeds a device's reservation, so that a series of those cannot starve it.
 const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
@@ -57,6 +62,14 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
     max_temporary_bytes: 128 << 30,
 };
 
+/// How the inline attempts of a script have ended.
+enum InlineResult {
+    Finished(TurnResult),
+    NeedsWorker,
+    /// A penalty has prevented an attempt.
+    Skipped,
+}
+
 fn describe_staging_failure(cause: Error) -> Error {
     error!(Unavailable, "cannot stage the script's pages: {cause}")
 }
@@ -66,6 +79,7 @@ impl Writer<'_> {
     pub(super) async fn submit_script(
         &self,
         submission: Submission,
+        reference: WriteRef,
         script: Arc<Script>,
         view: &WriteView,
         shortcut: Option<RecordingShortcut>,
@@ -86,26 +100,27 @@ impl Writer<'_> {
         };
         let row_check = RowCheck::new(script.clone(), view);
         let run = Arc::new(ScriptRun { script, options, row_check, required_lsn, lacks_parents });
-        if let Some(turn_result) = self.submit_inline(&submission, &run).await? {
-            return Ok(turn_result);
-        }
-        if shortcut.is_some() {
-            return Ok(TurnResult::NeedsRecording);
-        }
-        Box::pin(self.submit_long_script(submission, &run, is_migration)).await
+        let is_skipped = match self.submit_inline(&submission, &run, Attempt::Immediate).await? {
+            InlineResult::Finished(turn_result) => return Ok(turn_result),
+            _ if shortcut.is_some() => return Ok(TurnResult::NeedsRecording),
+            InlineResult::NeedsWorker => false,
+            InlineResult::Skipped => true,
+        };
+        Box::pin(self.submit_long_script(submission, reference, &run, is_migration, is_skipped))
+            .await
     }
 
-    /// Returns `None` if the script needs a worker.
     async fn submit_inline(
         &self,
         submission: &Submission,
         run: &Arc<ScriptRun>,
-    ) -> Result<Option<TurnResult>> {
+        attempt: Attempt,
+    ) -> Result<InlineResult> {
         let penalties = &self.context.node.penalties;
-        let owner = (self.volume_id, submission.device.as_str());
+        let owner = (self.volume_id, submission.device.as_str(), attempt);
         for _ in 0..=MAX_WARM_UP_COUNT {
             if !penalties.permits_attempt(owner, &run.script, Instant::now()) {
-                break;
+                return Ok(InlineResult::Skipped);
             }
             match self.submit_action(submission.clone(), Action::RunInline(run.clone())).await? {
                 TurnResult::Interrupted(Interruption::LimitReached, duration) => {
@@ -134,19 +149,22 @@ impl Writer<'_> {
                     if let (Verdict::Confirmed, Err(error)) = (verdict, unchecked.result) {
                         penalties.record_complete_run(owner, &run.script, Instant::now());
                         if run.lacks_parents {
-                            return Ok(Some(TurnResult::NeedsRecording));
+                            return Ok(InlineResult::Finished(TurnResult::NeedsRecording));
                         }
                         let refusal = Action::Refuse(error);
-                        return self.submit_action(submission.clone(), refusal).await.map(Some);
+                        return self
+                            .submit_action(submission.clone(), refusal)
+                            .await
+                            .map(InlineResult::Finished);
                     }
                 }
                 turn_result => {
                     penalties.record_complete_run(owner, &run.script, Instant::now());
-                    return Ok(Some(turn_result));
+                    return Ok(InlineResult::Finished(turn_result));
                 }
             }
         }
-        Ok(None)
+        Ok(InlineResult::NeedsWorker)
     }
 
     async fn check_rows(&self, run: &ScriptRun, unchecked: &mut UncheckedRun) -> Result<Verdict> {
@@ -155,13 +173,15 @@ impl Writer<'_> {
     }
 
     /// Runs the script in the worker of `session`, until it has assumed no wrong fate of a row.
+    /// Returns `None` after `max_run_count` runs that have.
     async fn run_with_row_check(
         &self,
         session: &mut SqlSession<'_>,
         run: &ScriptRun,
         priority: Priority,
-    ) -> Result<ScriptResult, Interruption> {
-        for _ in 0..MAX_ROW_CHECK_COUNT {
+        max_run_count: u32,
+    ) -> Result<Option<ScriptResult>, Interruption> {
+        for _ in 0..max_run_count {
             let options = self.sequencer.complete_options(run);
             let mut unchecked = UncheckedRun {
                 result: session.run_in_worker(&run.script, &options, priority).await?,
@@ -169,12 +189,10 @@ impl Writer<'_> {
                 lsn: session.get_info().id.lsn,
             };
             if self.check_rows(run, &mut unchecked).await? == Verdict::Confirmed {
-                return Ok(unchecked.result);
+                return Ok(Some(unchecked.result));
             }
         }
-        let message =
-            format!("other commits replaced rows of the script during {MAX_ROW_CHECK_COUNT} runs");
-        Err(Error::new(ErrorKind::Unavailable, message).into())
+        Ok(None)
     }
 
     /// Brings the page `missed_index` into memory, and the others that the script is likely to read.
@@ -250,11 +268,14 @@ impl Writer<'_> {
         }
     }
 
+    /// With `is_skipped`, the script may be short, and runs inline if it gets no worker soon.
     async fn submit_long_script(
         &self,
-        submission: Submission,
-        run: &ScriptRun,
+        mut submission: Submission,
+        reference: WriteRef,
+        run: &Arc<ScriptRun>,
         is_migration: bool,
+        is_skipped: bool,
     ) -> Result<TurnResult> {
         let view = self.context.shard.open_head(self.volume_id)?;
         let (mut session, mut result) = (SqlSession::new(self.context, view), None);
@@ -262,18 +283,31 @@ impl Writer<'_> {
         if is_migration {
             session.start_dedicated_worker()?;
         } else {
+            if is_skipped
+                && !session.try_lease_worker(&run.script).await?
+                && let InlineResult::Finished(turn_result) =
+                    self.submit_inline(&submission, run, Attempt::Late).await?
+            {
+                return Ok(turn_result);
+            }
             session.lease_worker().await?;
             self.context.node.sequencers.postpone_balancing(self.context.shard);
             session.replace_view(self.open_decided_head().await?);
+            let early_runs = self.run_with_row_check(
+                &mut session,
+                run,
+                Priority::Low,
+                MAX_EARLY_ROW_CHECK_COUNT,
+            );
             let first_run = tokio::select! {
                 biased;
-                output = self.run_with_row_check(&mut session, run, Priority::Low) => output,
+                output = early_runs => output,
                 error = self.wait_for_leader_change() => return Err(error),
             };
             result = match first_run {
                 // Later commits have superseded the view. The head stays during the turn.
                 Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => None,
-                result => Some(result?),
+                result => result?,
             };
         }
         let mut probe_timeout = PROBE_TIMEOUT;
@@ -285,8 +319,7 @@ impl Writer<'_> {
         }
         let mut hold_time = *WORKER_HOLD_TIMES.start();
         let mut turn = loop {
-            let mut request =
-                std::pin::pin!(self.submit_action(submission.clone(), Action::TakeTurn));
+            let mut request = std::pin::pin!(self.request_turn(&mut submission, reference));
             let mut has_worker = true;
             let turn = loop {
                 match tokio::time::timeout(hold_time, &mut request).await {
@@ -320,7 +353,15 @@ impl Writer<'_> {
                 if session.get_info().id != turn.head.snapshot.id {
                     bail!(Unavailable, "the leader of volume {} changed", self.volume_id);
                 }
-                self.run_with_row_check(&mut session, run, Priority::Normal).await?
+                let runs = self.run_with_row_check(
+                    &mut session,
+                    run,
+                    Priority::Normal,
+                    MAX_ROW_CHECK_COUNT,
+                );
+                runs.await?.ok_or_else(|| {
+                    error!(Unavailable, "the script has found further replaced rows in each of {MAX_ROW_CHECK_COUNT} runs")
+                })?
             }
         };
         let decision = match result {

@@ -25,6 +25,7 @@ pub async fn assemble_script(
         Ok(byte_count) => context.memory.add_bytes(byte_count * COPY_COUNT)?,
         Err(error) => return Ok(Err(error)),
     }
+    context.state.detachment.record_slow_step();
     let read_value = |StagedValue { digest, value_bytes }| {
         context.shard.read_staged_value(volume_id, &context.claims.device, digest, value_bytes)
     };

@@ -166,7 +166,7 @@ impl<'a> Writer<'a> {
                     self.submit_action(submission, Action::Refuse(error)).await
                 }
                 Intent::Script { script, view } => {
-                    self.submit_script(submission, script.clone(), view, shortcut).await
+                    self.submit_script(submission, reference, script.clone(), view, shortcut).await
                 }
                 Intent::Refused(error) => {
                     self.submit_action(submission, Action::Refuse(error.clone())).await
@@ -256,6 +256,31 @@ impl<'a> Writer<'a> {
         action: Action,
     ) -> Result<TurnResult> {
         self.wait_in_queue(self.sequencer.submit_write(submission, action), || true).await
+    }
+
+    /// Submits [`Action::TakeTurn`], for a write whose earlier work must not be lost. If only its outcome
+    /// lookup has become too old, this repeats the lookup, and updates `submission`.
+    pub(super) async fn request_turn(
+        &self,
+        submission: &mut Submission,
+        reference: WriteRef,
+    ) -> Result<TurnResult> {
+        loop {
+            let turn_result = self.submit_action(submission.clone(), Action::TakeTurn).await?;
+            let TurnResult::Superseded { outcome_count } = turn_result else {
+                return Ok(turn_result);
+            };
+            if self.sequencer.find_decision(reference.id).is_some() {
+                return Ok(turn_result);
+            }
+            self.wait_until_applied(outcome_count).await?;
+            self.check_sequencer_is_current()?;
+            let lookup = self.context.shard.find_outcome(self.volume_id, reference).await?;
+            if lookup.record.is_some() {
+                return Ok(turn_result);
+            }
+            submission.searched_count = lookup.outcome_count;
+        }
     }
 
     /// Waits for `event`, and reports progress unless the log is stalled: while writes are being

@@ -2,8 +2,8 @@
 //!
 //! A script first runs `inline`: the request's thread waits for a process that has a few milliseconds
 //! and only pages that are in memory. If that does not suffice, or the process dies, the script runs
-//! again in a `worker` of the pool, which is killed at the script's CPU limit, or when the request
-//! ends. Only those limits refuse a script, so its result does not depend on where it ran.
+//! again in a `worker` of the pool, which is killed at the script's CPU limit, when it stalls, or
+//! when the request ends. Only its limits refuse a script, so its result does not depend on where it ran.
 //! See `journal/decisions/sandbox.md`.
 
 mod heap_limit;
@@ -22,6 +22,7 @@ mod session;
 mod shared_pages;
 mod source;
 mod speculation;
+mod stall;
 mod worker;
 mod worker_pool;
 mod worker_process;
@@ -37,7 +38,7 @@ pub use self::{
     heap_limit::LimitedAllocator,
     inline::{InlineRunner, Interruption},
     inline_pool::{InlinePool, MIN_INLINE_WORKER_BYTES},
-    penalties::Penalties,
+    penalties::{Attempt, Penalties},
     prelude_cache::{PRELUDE_CACHE_DIVISOR, PreludeCache, Purpose},
     protocol::Priority,
     session::SqlSession,

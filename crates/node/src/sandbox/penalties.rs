@@ -1,7 +1,8 @@
 //! Bounds the time that scripts waste inline before they go to a worker. No I/O or clock.
 //!
 //! Wasted time is charged to the device and to the SQL text, each within its volume. While either is
-//! over its allowance, its scripts skip the inline attempt.
+//! over its allowance, its scripts skip the inline attempt. A script that then waits for a worker gets
+//! a late attempt from a second allowance of its device, so a short one need not wait for long ones.
 
 use std::{
     hash::{BuildHasher, Hash, Hasher, RandomState},
@@ -22,6 +23,18 @@ const MAX_CHARGED_TIME: Duration = Duration::from_millis(15);
 const REPAYMENT_PER_RUN: Duration = Duration::from_millis(100);
 const CAPACITY: usize = 16_384;
 
+/// Which allowance of its device an inline attempt uses.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
+pub enum Attempt {
+    #[default]
+    Immediate,
+    /// The script has skipped its immediate attempt, and has waited for a worker.
+    Late,
+}
+
+/// The volume and the device of an attempt.
+pub type AttemptOwner<'a> = (VolumeId, &'a str, Attempt);
+
 /// The debts of a node's devices and SQL texts.
 pub struct Penalties {
     hasher: RandomState,
@@ -39,35 +52,25 @@ impl Default for Penalties {
 }
 
 impl Penalties {
-    fn compute_keys(&self, volume_id: VolumeId, device: &str, script: &Script) -> [u64; 2] {
+    fn compute_keys(&self, owner: AttemptOwner, script: &Script) -> [u64; 2] {
         let mut hasher = self.hasher.build_hasher();
-        volume_id.hash(&mut hasher);
+        owner.0.hash(&mut hasher);
         script.statements.iter().for_each(|statement| statement.sql.hash(&mut hasher));
-        [hasher.finish(), self.hasher.hash_one((device, volume_id))]
+        [hasher.finish(), self.hasher.hash_one(owner)]
     }
 
     /// Returns whether `script` may be attempted inline.
-    pub fn permits_attempt(
-        &self,
-        (volume_id, device): (VolumeId, &str),
-        script: &Script,
-        now: Instant,
-    ) -> bool {
+    pub fn permits_attempt(&self, owner: AttemptOwner, script: &Script, now: Instant) -> bool {
         let is_tolerated = |time: Option<Instant>| time.is_none_or(|time| time <= now + MAX_DEBT);
         is_tolerated(*self.latest_repayment_time.read())
-            || (self.compute_keys(volume_id, device, script).iter())
+            || (self.compute_keys(owner, script).iter())
                 .all(|key| is_tolerated(self.repayment_times.get(key)))
     }
 
     /// Records that `script` has run inline to its end.
-    pub fn record_complete_run(
-        &self,
-        (volume_id, device): (VolumeId, &str),
-        script: &Script,
-        now: Instant,
-    ) {
+    pub fn record_complete_run(&self, owner: AttemptOwner, script: &Script, now: Instant) {
         if self.latest_repayment_time.read().is_some_and(|time| time > now)
-            && let [text_key, _] = self.compute_keys(volume_id, device, script)
+            && let [text_key, _] = self.compute_keys(owner, script)
             && let Some(time) = self.repayment_times.get(&text_key).filter(|time| *time > now)
         {
             self.repayment_times
@@ -78,12 +81,12 @@ impl Penalties {
     /// Records that an inline attempt of `script` has wasted `duration`.
     pub fn charge_time(
         &self,
-        (volume_id, device): (VolumeId, &str),
+        owner: AttemptOwner,
         script: &Script,
         duration: Duration,
         now: Instant,
     ) {
-        for key in self.compute_keys(volume_id, device, script) {
+        for key in self.compute_keys(owner, script) {
             let start_time = self.repayment_times.get(&key).map_or(now, |time| time.max(now));
             let time = start_time + duration.min(MAX_CHARGED_TIME) * REPAYMENT_FACTOR;
             self.repayment_times.insert(key, time);
@@ -97,19 +100,22 @@ impl Penalties {
 mod tests {
     use lazypage_core::script::Statement;
 
-    use super::*;
+    use super::{Attempt::*, *};
 
     #[test]
     fn rare_waste_of_a_frequent_text_excludes_only_its_device() {
         let (penalties, now, volume) = (Penalties::default(), Instant::now(), VolumeId([1; 16]));
         let script = Script { statements: vec![Statement::new("frequent")], ..Script::default() };
         for _ in 0..3 {
-            penalties.charge_time((volume, "a"), &script, Duration::from_secs(9), now);
-            assert!(penalties.permits_attempt((volume, "b"), &script, now));
-            (0..15).for_each(|_| penalties.record_complete_run((volume, "b"), &script, now));
+            penalties.charge_time((volume, "a", Immediate), &script, Duration::from_secs(9), now);
+            assert!(penalties.permits_attempt((volume, "b", Immediate), &script, now));
+            (0..15).for_each(|_| {
+                penalties.record_complete_run((volume, "b", Immediate), &script, now)
+            });
         }
-        (0..100).for_each(|_| penalties.record_complete_run((volume, "a"), &script, now));
-        assert!(!penalties.permits_attempt((volume, "a"), &script, now));
+        (0..100)
+            .for_each(|_| penalties.record_complete_run((volume, "a", Immediate), &script, now));
+        assert!(!penalties.permits_attempt((volume, "a", Immediate), &script, now));
     }
 
     #[test]
@@ -117,15 +123,17 @@ mod tests {
         let (penalties, now, volume) = (Penalties::default(), Instant::now(), VolumeId([1; 16]));
         let [slow, fast] = ["slow", "fast"]
             .map(|sql| Script { statements: vec![Statement::new(sql)], ..Script::default() });
-        penalties.charge_time((volume, "a"), &slow, Duration::from_secs(9), now);
-        assert!(penalties.permits_attempt((volume, "a"), &slow, now));
-        penalties.charge_time((volume, "a"), &slow, Duration::from_secs(9), now);
+        penalties.charge_time((volume, "a", Immediate), &slow, Duration::from_secs(9), now);
+        assert!(penalties.permits_attempt((volume, "a", Immediate), &slow, now));
+        penalties.charge_time((volume, "a", Immediate), &slow, Duration::from_secs(9), now);
         for (owner, script, seconds, expected) in [
-            ((volume, "a"), &fast, 0, false),
-            ((volume, "b"), &slow, 0, false),
-            ((volume, "b"), &fast, 0, true),
-            ((VolumeId([2; 16]), "a"), &slow, 0, true),
-            ((volume, "a"), &slow, 1, true),
+            ((volume, "a", Immediate), &fast, 0, false),
+            ((volume, "a", Late), &fast, 0, true),
+            ((volume, "a", Late), &slow, 0, false),
+            ((volume, "b", Immediate), &slow, 0, false),
+            ((volume, "b", Immediate), &fast, 0, true),
+            ((VolumeId([2; 16]), "a", Immediate), &slow, 0, true),
+            ((volume, "a", Immediate), &slow, 1, true),
         ] {
             let time = now + Duration::from_secs(seconds);
             assert_eq!(penalties.permits_attempt(owner, script, time), expected, "{owner:?}");

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use lazypage_core::{
     Error, ErrorKind, PageIndex, Result, bail,
     limits::check_limit,
@@ -17,14 +18,15 @@ use lazypage_shard::SnapshotView;
 use lazypage_transport::batch::yield_if_overdue;
 
 use super::{
-    Changes, InlineRunner, Interruption, PageList, Priority, ScriptOutput, ScriptResult, Trace,
+    Attempt, Changes, InlineRunner, Interruption, PageList, Priority, ScriptOutput, ScriptResult,
+    Trace,
     job::{MissPolicy, run_job},
     prelude_cache::{Purpose, StateDigest, Step},
     protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
     speculation::Speculation,
     worker_pool::WorkerLease,
 };
-use crate::{context::Context, memory::Portion};
+use crate::{context::Context, memory::Portion, race::race_futures};
 
 /// Each miss repeats an inline run, so a script with more misses goes to a worker.
 const MAX_MISS_COUNT: usize = 128;
@@ -37,6 +39,8 @@ const MAX_INLINE_TIME: Duration = Duration::from_millis(50);
 const TIME_SLICE: Duration = Duration::from_millis(1);
 /// The limit on the scripts of one job. The node encodes those again that the job has no time for.
 const MAX_BATCH_LENGTH: usize = 12;
+/// How often a script that waits for a worker asks for its late inline attempt.
+const LATE_ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit on the changes that later scripts see.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 
@@ -55,6 +59,9 @@ pub struct SqlSession<'a> {
     repeated_read_count: usize,
     /// Set once an unknown script of a batch has reached a limit.
     has_failed_batch: bool,
+    attempt: Attempt,
+    /// Whether a penalty has prevented the last inline run.
+    has_skipped_attempt: bool,
     kept_count: u64,
     /// The memory of the kept changes, of which `memory` has been charged the maximum so far.
     kept_bytes: usize,
@@ -78,6 +85,8 @@ impl<'a> SqlSession<'a> {
             inline_time: Duration::ZERO,
             repeated_read_count: 0,
             has_failed_batch: false,
+            attempt: Attempt::Immediate,
+            has_skipped_attempt: false,
             kept_count: 0,
             kept_bytes: 0,
             charged_kept_bytes: 0,
@@ -144,7 +153,16 @@ impl<'a> SqlSession<'a> {
             index += 1;
             handle_result(trace, result)
         };
-        match self.trace_inline_batch(scripts, options, count_result).await {
+        let mut result = self.trace_inline_batch(scripts, options, count_result).await;
+        if self.has_skipped_attempt
+            && self.has_inline_time()
+            && !self.try_lease_worker(&scripts[0]).await?
+        {
+            self.attempt = Attempt::Late;
+            result = Box::pin(self.run_inline(&scripts[0], options)).await;
+            self.attempt = Attempt::Immediate;
+        }
+        match result {
             Err(Interruption::LimitReached) => {
                 self.run_in_worker(&scripts[index], options, Priority::Low).await
             }
@@ -251,20 +269,19 @@ impl<'a> SqlSession<'a> {
         mut handle_result: impl FnMut(&mut Trace, ScriptResult) + Send,
     ) -> Result<ScriptResult, Interruption> {
         let penalties = &self.context.node.penalties;
-        let (owner, now) =
-            ((self.info.volume_id, self.context.claims.device.as_str()), Instant::now());
+        let owner = (self.info.volume_id, self.context.claims.device.as_str(), self.attempt);
+        let now = Instant::now();
         let permitted = (scripts.iter())
             .take(if self.has_failed_batch { 1 } else { MAX_BATCH_LENGTH })
             .take_while(|script| penalties.permits_attempt(owner, script, now));
-        let Some((mut script, mut later_scripts)) = scripts[..permitted.count()].split_first()
-        else {
+        let permitted = &scripts[..permitted.count()];
+        self.has_skipped_attempt = permitted.is_empty();
+        let Some((mut script, mut later_scripts)) = permitted.split_first() else {
             return Err(Interruption::LimitReached);
         };
         let mut initial_time = self.inline_time;
         for miss_count in 1..=MAX_MISS_COUNT {
-            if self.inline_time > MAX_INLINE_TIME
-                || self.repeated_read_count > MAX_REPEATED_READ_COUNT
-            {
+            if !self.has_inline_time() {
                 break;
             }
             yield_if_overdue().await;
@@ -314,6 +331,10 @@ impl<'a> SqlSession<'a> {
         Err(Interruption::LimitReached)
     }
 
+    fn has_inline_time(&self) -> bool {
+        self.inline_time <= MAX_INLINE_TIME && self.repeated_read_count <= MAX_REPEATED_READ_COUNT
+    }
+
     /// Brings the pages that `script` is likely to read into the node's memory.
     async fn speculate_inline(&mut self, script: &Script, options: &RunOptions) {
         while self.inline_time <= MAX_INLINE_TIME
@@ -357,11 +378,28 @@ impl<'a> SqlSession<'a> {
     pub async fn lease_worker(&mut self) -> Result<()> {
         self.runner.release_connection();
         if self.worker.is_none() {
+            self.context.state.detachment.record_slow_step();
             let owner = (self.info.volume_id, self.context.claims.device.clone());
             let lease = Box::pin(self.context.node.workers.lease_worker(owner));
             self.worker = Some(self.context.wait_with_progress(lease, || true).await?);
         }
         Ok(())
+    }
+
+    /// Like [`Self::lease_worker`], for a `script` that has skipped its inline attempt. Returns false,
+    /// without a worker, once the script may make a late one.
+    pub async fn try_lease_worker(&mut self, script: &Script) -> Result<bool> {
+        let Context { node, claims, .. } = *self.context;
+        let owner = (self.info.volume_id, claims.device.as_str(), Attempt::Late);
+        let late_attempt = async {
+            loop {
+                tokio::time::sleep(LATE_ATTEMPT_INTERVAL).await;
+                if node.penalties.permits_attempt(owner, script, Instant::now()) {
+                    return Ok(false);
+                }
+            }
+        };
+        Box::pin(race_futures(self.lease_worker().map_ok(|()| true), late_attempt)).await
     }
 
     /// Returns the worker to the pool, with any changed pages that it has not sent.

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use lazypage_core::{Error, Result, bail, error, limits::MAX_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -23,7 +24,9 @@ use super::{
     WORKER_COMMAND,
     heap_limit::HEAP_LIMIT_EXIT_CODE,
     protocol::{WorkerMessage, allocate_body, decode_message, read_body},
+    stall::wait_for_stall,
 };
+use crate::race::race_futures;
 
 /// A recorded script holds its staged parameters.
 const MAX_REPLY_BYTES: usize = 8 * MAX_MESSAGE_BYTES;
@@ -41,6 +44,8 @@ pub enum ExceededLimit {
 pub struct Worker {
     process: Child,
     socket: BufReader<UnixStream>,
+    /// A killed process that is blocked in the kernel does not exit.
+    is_killed: bool,
 }
 
 /// On Linux this is the running executable, even after an upgrade has replaced its file.
@@ -82,23 +87,33 @@ impl Worker {
         let start = || {
             let (process, socket) = start_process(&[])?;
             socket.set_nonblocking(true)?;
-            Ok(Self { process, socket: BufReader::new(UnixStream::from_std(socket)?) })
+            Ok(Self {
+                process,
+                socket: BufReader::new(UnixStream::from_std(socket)?),
+                is_killed: false,
+            })
         };
         metrics::counter!("lazypage_sql_workers_started_total").increment(1);
         start().map_err(describe_start_failure)
     }
 
     pub fn is_running(&mut self) -> bool {
-        matches!(self.process.try_wait(), Ok(None))
+        !self.is_killed && matches!(self.process.try_wait(), Ok(None))
     }
 
-    /// Sends the encoded `message`, and returns the reply.
+    /// Sends the encoded `message`, and returns the reply. It kills a worker that stalls.
     pub async fn exchange_message(
         &mut self,
         message: Vec<u8>,
     ) -> Result<Result<WorkerMessage, ExceededLimit>> {
         let start_time = std::time::Instant::now();
-        let result = self.exchange_bytes(message).await;
+        let stall = wait_for_stall(self.process.id()).map(|()| None);
+        let Some(result) = race_futures(self.exchange_bytes(message).map(Some), stall).await else {
+            tracing::warn!(process_id = self.process.id(), "killing a stalled SQL worker");
+            self.is_killed = true;
+            _ = self.process.start_kill();
+            bail!(Unavailable, "the SQL worker is stopped or blocked");
+        };
         // The worker computes until it replies, so this is an upper bound of its CPU time.
         crate::cpu_time::add_worker_time(start_time.elapsed());
         let cause = match result {

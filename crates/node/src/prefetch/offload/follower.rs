@@ -69,7 +69,8 @@ async fn create_reply(node: &Node, shard_id: u32, message: &[u8]) -> Result<Offl
     let (sink, mut receiver) = FrameSink::create_channel();
     let (shard, claims, memory) = (&shard, &claims, &memory);
     let answer = async move {
-        let context = Context { node, shard, claims, sink: &sink, memory };
+        let state = &Default::default();
+        let context = Context { node, shard, claims, sink: &sink, memory, state };
         let answer = answer_prefetch(&context, &view, prefetch, refreshed_lsn, Some(&base_lsns));
         context.run_with_progress(answer.boxed(), scheduled).await
     };
