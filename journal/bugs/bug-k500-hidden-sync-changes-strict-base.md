@@ -19,7 +19,7 @@ Rejected options:
 - Apply the check to `checked` writes too. A replica syncs at every 17th write, so a busy volume would refuse those writes without any conflict.
 
 **Limits.** The count is per replica and per opening, so a read of another thread counts too. The sync of a watch or subscription counts as requested. A
-`checked` write still protects only what it reads itself. A read token has none of these limits.
+`checked` write has its own check, which [K767](bug-k767-repeated-increment-hides-unseen-commit.md) describes. A read token has none of these limits.
 
 **Cost.** A `strict` write that follows a write of another mode now gets `StaleSnapshot` if another device has committed, as it would without that write. The
 refusal needs no round trip.

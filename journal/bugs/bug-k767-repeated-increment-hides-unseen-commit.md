@@ -1,6 +1,6 @@
 # K767: an ORM's automatic second run lets the next write overwrite an unseen commit
 
-Status: open after a further write to the second run's table. The first sequence is fixed
+Status: fixed
 
 **Found by** an independent test of the fix of K548.
 
@@ -9,35 +9,36 @@ That overwrote `cancelled` without an error. Without its increment, it got `Conf
 
 **Promise.** P8: the caller has named neither `retry` nor a sync.
 
-**Cause.** Three syncs could follow the increment: with the hidden refusal of its first attempt, with the reply to its second run, and in `finishWrites`.
-Later `checked` writes were compared with that snapshot. In `strict` mode, the hidden `StaleSnapshot` and the second run each counted as seen by the application.
+**Cause.** A `checked` write was recorded on whatever snapshot the replica had. Syncs that the application has not requested move that: with a refusal, with the reply to a second run
+or to a supplied id, in `finishWrites`, at every 17th write, and for a write that lacks pages. In `strict` mode, the hidden `StaleSnapshot` and the second run each counted as seen.
 
-The bug was wider than its case. JavaScript gives each write an id, and a supplied id may have been committed by another run. So every write was followed by a sync,
-also one that committed at once.
+**Fix.** Syncs move the replica freely. At the first move over another device's commit, the device keeps the snapshot of the last read, with its lease and pages, and the scripts of
+its own commits from then on (`crates/replica/src/device/seen_snapshot.rs`). A read, a requested sync or a reported conflict releases them. Until then, a `checked` write that can
+update or delete rows is recorded a second time, on that snapshot with the own writes replayed (`crates/client/src/sql/seen_view.rs`). Other digests are a `Conflict`.
+A write that cannot run on the current view takes its expectations from the earlier one.
 
-**Fix.** The driver sends each single write with `keeps_snapshot`. Neither its commit, its refusal nor its second run then causes a sync, and in `strict` mode none counts as seen.
-The next read syncs first, so it shows what it did before. If the driver throws a conflict, it reads once, so that the application can repeat its write.
+An own write that fails on the earlier snapshot, such as the child of an unseen parent, is replayed without foreign keys and CHECK constraints, and with OR REPLACE.
+So its rows count as seen. The ORM driver's option `hides_retry` only keeps its hidden refusal and `retry` from counting as a sync.
 
-**Remainder.** An independent test added one write to the second run's table. That write lacks pages and syncs, so the next one still overwrites.
-The fix has also caused K815 and K816, since the device cannot replay a second run.
+**Failed attempts.**
 
-**Proposed fix.** Show reads the new snapshot, and check each later write against the rows that other devices have changed since the last read.
-Keeping the earlier snapshot is not enough, since the second run may be impossible there.
-
-**The same mistake.** Python's connections and ORMs, the extension, the mobile bindings and the command line run a write again only if the caller names that.
-The callback of a JavaScript transaction reads the new snapshot itself. A migrator's sync precedes the application's reads.
+- Omitting the syncs of an ORM's writes, with an option `keeps_snapshot`. Two versions missed a sync each. The third passed the first sequence, but a further write to the
+  second run's table lacked pages and synced. It also caused K815 and K816, and cost the next read a round trip.
+- Treating the driver's id as new, so that no sync is needed at all. Reads then missed other devices' commits, and a migrator's read failed with `no such table`.
 
 **Rejected.**
 
 - Refusing the first other write after a second run. An increment and an unrelated UPDATE would conflict on every busy volume.
 - Basing that write on the driver's recent reads. A server's other requests would cause false conflicts, and each read would need a token.
-- Treating the driver's id as new, so that no sync is needed at all. It was built. Reads then missed other devices' commits, which a scenario asserts, and a migrator's
-  read failed with `no such table` after its `CREATE TABLE IF NOT EXISTS` had lost a race.
+- Sending every write with its recording of the earlier snapshot. The servers would have to know which later rows are the device's own.
+- Refusing an offline write whose pages the earlier snapshot lacks. The application has usually not read those rows, and a write without pages is ordinary use.
+- Refusing a write once 10,000 commits are kept. A batch that reads once would always fail there.
 
-Two attempts changed nothing in the case. The first missed `finishWrites`, and the second the sync of a supplied id.
+**Cost.** Nothing for a device that has not read, or that reads between its writes. Otherwise an UPDATE or DELETE runs up to three times on the device, and may fetch pages of the
+earlier snapshot. The device keeps one more lease, and up to 32 MiB of scripts. If that lease has expired and a page is missing, the write gets `Conflict` once.
+An UPDATE of a value that only the RETURNING rows of a second run have shown gets `Conflict`.
 
-**Cost.** The first read after an ORM's single write takes a round trip for its sync, which came with the write's reply before. Receiving that sync at once, and moving
-only at the read, would save it. An UPDATE of a value that only the RETURNING rows of a second run
-have shown gets `Conflict`. The other hidden syncs of K500 remain: those of every 17th write, of a write that lacks pages, of a transaction, and of `replica.execute`.
+**Limits.** They are listed under K500. A row that was replaced by one with equal assigned columns before the hidden sync is not noticed.
 
-**Tests.** `browser/k767_repeated_increment_hides_unseen_commit`, whose second sequence fails, and the scenario `second-runs` in `bindings/node/tests/orm-scenarios.js`.
+**Tests.** `browser/k767_repeated_increment_hides_unseen_commit`, the scenario `second-runs` in `bindings/node/tests/orm-scenarios.js`, and
+`checked_write_conflicts_exactly_if_it_overwrites_an_unseen_value`, which generates reads, second runs, own inserts and commits of another device.

@@ -1,6 +1,6 @@
 # K816: an ORM cannot update the row that its second run has inserted
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the first fix of K767, which caused it. No release has it.
 
@@ -11,4 +11,6 @@ although no other device had changed it.
 
 **Tried.** See K815.
 
-**Test.** `browser/k815_second_run_hides_own_commit` fails.
+**Fix.** A second run has its sync again. [K767](bug-k767-repeated-increment-hides-unseen-commit.md) describes how later writes are checked.
+
+**Test.** `browser/k815_second_run_hides_own_commit`.

@@ -5,8 +5,8 @@
 export const SYNC_WITHOUT_REPORT = Symbol.for("lazypage.SYNC_WITHOUT_REPORT");
 /** A method of a replica. It resolves to one read token, with the results that the writes on the given ones have left. */
 export const REBASE_READ_TOKENS = Symbol.for("lazypage.REBASE_READ_TOKENS");
-/** An option of `execute`. The outcome causes no sync, so later writes are checked against the snapshot of the last read. */
-export const KEEP_SNAPSHOT = Symbol.for("lazypage.KEEP_SNAPSHOT");
+/** An option of `execute`. Neither a refusal nor `retry` counts as a sync, so later writes are still checked against the last read. */
+export const HIDE_RETRY = Symbol.for("lazypage.HIDE_RETRY");
 /** An option of `transaction`. This function receives the read tokens of the transaction's queries when it ends. */
 export const ON_READ_TOKENS = Symbol.for("lazypage.ON_READ_TOKENS");
 /** An option of `transaction`. It syncs under a reservation, which delays the volume's other writers until the commit. */

@@ -33,7 +33,7 @@ pub struct Write {
     retry: bool,
     background: bool,
     #[serde(default)]
-    keeps_snapshot: bool,
+    hides_retry: bool,
     /// Set by `queue`, which does not wait for the outcome.
     is_queued: bool,
     /// Set if this owner or an earlier one has started the call before.
@@ -65,7 +65,7 @@ impl Dispatcher {
             transaction_id: Some(id),
             retry: write.retry,
             is_background: write.background,
-            keeps_snapshot: write.keeps_snapshot,
+            hides_retry: write.hides_retry,
             ..parse_write_options(write.mode, write.based_on)?
         };
         if write.is_recovered {

@@ -29,7 +29,7 @@ use std::{
 
 use futures::StreamExt;
 use lazypage_core::{
-    Result, TransactionId,
+    RecentIds, Result, TransactionId,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -67,6 +67,10 @@ pub(crate) struct Shared {
     /// The snapshot with the live entries applied, so that they are not replayed for every read.
     pub cached_view: Option<View>,
     pub seen_move_count: SeenMoveCount,
+    #[cfg(feature = "sql")]
+    pub seen_view: Option<crate::sql::SeenView>,
+    /// The latest writes with [`WriteOptions::hides_retry`](crate::WriteOptions::hides_retry).
+    pub hidden_attempt_ids: RecentIds<TransactionId, 256>,
     /// When the last successful sync with a report was requested.
     pub last_sync_start: Option<Timestamp>,
     #[cfg(feature = "sql")]
@@ -119,6 +123,9 @@ impl Engine {
             device: Device::new(state),
             cached_view: None,
             seen_move_count: Some(0),
+            #[cfg(feature = "sql")]
+            seen_view: None,
+            hidden_attempt_ids: RecentIds::default(),
             last_sync_start: None,
             #[cfg(feature = "sql")]
             live: Default::default(),

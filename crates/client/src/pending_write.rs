@@ -40,8 +40,8 @@ pub(crate) struct Submission {
     pub requires_earlier_writes: bool,
     pub ticket: Option<Ticket>,
     pub is_background: bool,
-    /// See [`WriteOptions::keeps_snapshot`].
-    pub keeps_snapshot: bool,
+    /// See [`WriteOptions::hides_retry`].
+    pub hides_retry: bool,
     /// The snapshot of the view that the write ran on, if it did.
     pub base_lsn: Option<Lsn>,
     /// The history that the write was made on, if the replica had one.
@@ -134,19 +134,15 @@ impl Engine {
             rows.bound_for_storage();
             entry.rows = Some(Arc::new(rows));
         }
-        let keeps_snapshot = submission.keeps_snapshot;
+        let hides_retry = submission.hides_retry;
         let (watcher, claim, lsn) = self.update(|shared| {
             if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
                 bail!(VolumeRecreated, "the replica was reset during this transaction");
             }
-            // A browser stores the write as refused if the next check fails.
-            if keeps_snapshot && submission.is_online {
-                shared.omit_sync_of_write(id);
-            }
             if is_strict && !submission.has_read_token {
-                shared.check_moves_are_seen(submission.seen_move_count, keeps_snapshot)?;
+                shared.check_moves_are_seen(submission.seen_move_count, hides_retry)?;
             }
-            let is_requested_rerun = submission.seen_move_count.is_none() && !keeps_snapshot;
+            let is_requested_rerun = submission.seen_move_count.is_none() && !hides_retry;
             if shared.seen_move_count.is_none() || is_strict && is_requested_rerun {
                 shared.mark_moves_seen();
             }
@@ -368,8 +364,12 @@ impl PendingWrite {
     /// Removes the write, or marks it as reported, since its error is about to be returned.
     fn finish_refusal(&self, id: TransactionId, error: &Error) {
         self.engine.update(|shared| {
-            if error.kind == ErrorKind::StaleSnapshot && !shared.is_sync_omitted(id) {
-                shared.seen_move_count = None;
+            use ErrorKind::{Blocked, Conflict, StaleSnapshot};
+            if matches!(error.kind, Blocked | Conflict | StaleSnapshot)
+                && !shared.hidden_attempt_ids.contains_id(&id)
+            {
+                shared.seen_move_count.take_if(|_| error.kind == StaleSnapshot);
+                shared.mark_reads_outdated();
             }
             let state = shared.state.find_entry(id).map(|entry| &entry.state);
             if self.is_removed_on_refusal && matches!(state, Some(EntryState::Refused { .. })) {

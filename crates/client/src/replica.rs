@@ -293,7 +293,7 @@ impl Replica {
     /// Waits until reads can show the writes acknowledged so far, but only while pages keep
     /// arriving. Reads do this by themselves; call it before closing, to keep those pages.
     pub fn wait_for_own_writes(&self) {
-        self.engine.refresh_if(Device::needs_sync_after_writes);
+        self.engine.refresh_after_writes();
     }
 
     /// Downloads the exact list of changed pages, so that every other resident page can be read

@@ -31,10 +31,9 @@ pub struct WriteOptions {
     /// Lets later writes commit while this one's large parameters are uploaded, unless they depend
     /// on it. Use it for photos.
     pub is_background: bool,
-    /// For an ORM's driver, which may run a refused write again unasked. The outcome
-    /// does not count as a sync, so later writes are still checked against the last read's snapshot.
-    /// The next read includes the outcome.
-    pub keeps_snapshot: bool,
+    /// For an ORM's driver, which may run a refused write again unasked. Neither the refusal nor
+    /// `retry` then counts as a sync, so later writes are still checked against the last read.
+    pub hides_retry: bool,
 }
 
 impl WriteOptions {

@@ -12,6 +12,7 @@ mod deferral;
 mod exchange;
 mod lookup;
 mod page_staging;
+mod seen_snapshot;
 mod stale_writes;
 mod syncs;
 mod trailing;
@@ -35,6 +36,7 @@ use self::{
     exchange::{ExchangeCall, ReadPattern},
     lookup::LookupCall,
     page_staging::{PageCall, PageStaging},
+    seen_snapshot::SeenSnapshot,
     syncs::Syncs,
     trailing::TrailingCall,
     value_staging::{ValueCall, ValueStaging},
@@ -109,10 +111,9 @@ pub struct Device {
     window: WriteWindow,
     /// The tickets of undecided writes.
     tickets: BTreeMap<TransactionId, Ticket>,
-    /// The outbox entries that cause no sync: see [`Self::omit_sync_of_write`].
-    ids_without_sync: Vec<TransactionId>,
-    /// Once this many syncs have finished, one has followed the last of those writes that was refused.
-    required_sync_count: u64,
+    /// Whether the application has read since the replica was opened, and since its last conflict.
+    has_current_reads: bool,
+    seen_snapshot: Option<SeenSnapshot>,
     /// The ticket under whose reservation the last sync finished.
     granted_ticket: Option<u64>,
     granted_duration: Duration,
@@ -170,8 +171,8 @@ impl Device {
             in_flight: HashSet::new(),
             window: WriteWindow::default(),
             tickets: BTreeMap::new(),
-            ids_without_sync: Vec::new(),
-            required_sync_count: 0,
+            has_current_reads: false,
+            seen_snapshot: None,
             granted_ticket: None,
             granted_duration: Duration::ZERO,
             syncs: Syncs::default(),
@@ -494,6 +495,7 @@ impl Device {
         if is_reset {
             self.abort_all(&error!(VolumeRecreated, "the replica was reset"));
             self.tickets.clear();
+            self.forget_reads();
             (self.values, self.pages) = Default::default();
         }
         Ok(is_reset)

@@ -382,7 +382,7 @@ impl ReplicaState {
     }
 
     /// Returns whether a commit after the replica's snapshot, up to `end_lsn`, is not in the outbox.
-    fn has_foreign_commit_until(&self, end_lsn: Lsn) -> bool {
+    pub(crate) fn has_foreign_commit_until(&self, end_lsn: Lsn) -> bool {
         let (Some(start_lsn), entries) = (self.get_lsn(), &self.ledger.entries) else {
             return false;
         };

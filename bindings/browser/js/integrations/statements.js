@@ -6,7 +6,7 @@
 // - A second run that the application has not requested does not change what its later writes are checked against.
 
 import { LazypageError } from "../encoding.js";
-import { KEEP_SNAPSHOT } from "../internal.js";
+import { HIDE_RETRY } from "../internal.js";
 import { analyzeRepeatableWrite } from "./repeatable-writes.js";
 
 /** In this mode, a commit to other rows or columns is no conflict. */
@@ -35,7 +35,7 @@ async function runOnLatestSnapshot(source, sql, parameters, mode, table) {
   const guard = { sql: GUARD_SQL, parameters: [table], bind: ["is_repeatable"] };
   for (let attemptCount = 1; ; attemptCount += 1) {
     try {
-      return await source.execute({ statements: [guard, { sql, parameters }] }, [], { mode, retry: true, [KEEP_SNAPSHOT]: true });
+      return await source.execute({ statements: [guard, { sql, parameters }] }, [], { mode, retry: true, [HIDE_RETRY]: true });
     } catch (error) {
       if (isGuardFailure(error)) contentionEndTimes.get(source).delete(table);
       // The first attempt of a concurrent call can block it.
@@ -50,7 +50,7 @@ async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   const endTimes = contentionEndTimes.get(source);
   if (performance.now() < endTimes.get(table)) return runOnLatestSnapshot(source, sql, parameters, mode, table);
   try {
-    return await source.execute(sql, parameters, { mode, [KEEP_SNAPSHOT]: true });
+    return await source.execute(sql, parameters, { mode, [HIDE_RETRY]: true });
   } catch (error) {
     if (!STALE_ERROR_KINDS.includes(error.kind) || error.mayBeApplied) throw error;
     const result = await runOnLatestSnapshot(source, sql, parameters, mode, table).catch((failure) => Promise.reject(isGuardFailure(failure) ? error : failure));
@@ -59,13 +59,12 @@ async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
   }
 }
 
-/** Commits a write without changing the snapshot that the application's later writes are checked against. */
-async function runSingleWrite(source, sql, parameters, mode, mayRunAgain) {
-  const write = mayRunAgain && analyzeRepeatableWrite(sql);
+/** Like `runRepeatableWrite`. The application may repeat a write whose conflict it receives. */
+async function runWithHiddenRetry(source, sql, parameters, mode, table) {
   try {
-    return await (write ? runRepeatableWrite(source, sql, parameters, mode, write.table) : source.execute(sql, parameters, { mode, [KEEP_SNAPSHOT]: true }));
+    return await runRepeatableWrite(source, sql, parameters, mode, table);
   } catch (error) {
-    // The application learns of this conflict, and may repeat its write. A read gives it the snapshot that the refusal has omitted.
+    // The replica has not counted this conflict as received. After a read, it checks the repetition against its snapshot.
     if (CONFLICT_ERROR_KINDS.includes(error.kind)) await source.query("SELECT 1", [], { readToken: false }).catch(() => {});
     throw error;
   }
@@ -76,8 +75,8 @@ export async function runStatement(source, sql, parameters, { mode, retry = unde
   // An edit takes its tokens nevertheless.
   if (isQuery(sql)) return source.query(sql, parameters, { readToken: false });
   // A transaction has no `queue`, and runs again only as a whole.
-  const isSingleWrite = source.queue && !retry;
-  const result = await (isSingleWrite ? runSingleWrite(source, sql, parameters, mode, retry === undefined) : source.execute(sql, parameters, { mode, retry }));
+  const write = retry === undefined && source.queue && analyzeRepeatableWrite(sql);
+  const result = await (write ? runWithHiddenRetry(source, sql, parameters, mode, write.table) : source.execute(sql, parameters, { mode, retry }));
   if (result.changedRowCount !== null && !result.isTruncated) return result;
   const { status, transactionId } = result;
   const message = `the write is ${status}, but this device does not know its result`;

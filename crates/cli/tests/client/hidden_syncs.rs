@@ -1,4 +1,4 @@
-//! A sync that the application has not requested never lets a `strict` write overwrite an unseen commit.
+//! A sync that the application has not requested never lets a write overwrite an unseen commit.
 
 use lazypage_client::{ErrorKind, Result, Value, WriteMode, WriteOptions, parse_script};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -92,4 +92,138 @@ fn page_transaction_is_stale_after_an_unseen_commit() {
     };
     assert_eq!(append_page().unwrap_err().kind, ErrorKind::StaleSnapshot);
     append_page().unwrap();
+}
+
+const JOB_COUNT: usize = 6;
+
+fn read_hours(device: &Device) -> Vec<i64> {
+    let rows = device.query("SELECT hours FROM task ORDER BY id", &[]).unwrap().rows.rows;
+    Vec::from_iter(rows.iter().map(|row| match row[0] {
+        Value::Integer(hours) => hours,
+        _ => panic!("no integer"),
+    }))
+}
+
+/// Commits `sql` as a `checked` write, by one of three calls.
+fn write_checked(device: &Device, sql: &str, random: &mut StdRng) -> Result<()> {
+    let options = create_options(WriteMode::Checked);
+    match random.random_range(0..3) {
+        0 => device.execute(sql, &[], &options).map(drop),
+        1 => {
+            let mut pending = device.queue_script(&parse_script(sql, &[]), &options)?;
+            pending.wait_and_remove_if_refused().map(drop)
+        }
+        _ => {
+            let mut transaction = device.begin_write(&options)?;
+            transaction.execute(sql, &[])?;
+            transaction.commit().map(drop)
+        }
+    }
+}
+
+#[test]
+fn checked_write_conflicts_exactly_if_it_overwrites_an_unseen_value() {
+    let (mut conflict_count, mut unseen_move_count) = (0, 0);
+    for seed in 0..12 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let volume = Volume::create(&format!(
+            "CREATE TABLE task (id INTEGER PRIMARY KEY, hours, padding);
+             WITH RECURSIVE n(id) AS (VALUES (0) UNION ALL SELECT id + 1 FROM n LIMIT {JOB_COUNT})
+               INSERT INTO task SELECT id, 0, zeroblob(1500) FROM n;
+             CREATE TABLE site (id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO site VALUES (0, 'free');
+             CREATE TABLE note (id INTEGER PRIMARY KEY {}, site_id REFERENCES site, body UNIQUE)",
+            ["", "AUTOINCREMENT"][seed as usize % 2]
+        ));
+        let (mut device, other) = (volume.create_device(), volume.create_device());
+        if seed % 3 > 0 {
+            device = device.download_all();
+        }
+        let script_options = create_options(WriteMode::Script);
+        let second_run =
+            WriteOptions { retry: true, hides_retry: true, ..create_options(WriteMode::Checked) };
+        let (mut seen, mut committed) = (read_hours(&device), vec![0; JOB_COUNT]);
+        let (mut site_id, mut note_bodies, mut commit_base_lsn) = (0, Vec::new(), 0);
+        for step in 1..=60 {
+            let (index, context) = (random.random_range(0..JOB_COUNT), format!("{seed}, {step}"));
+            let increment = format!("UPDATE task SET hours = hours + 1 WHERE id = {index}");
+            match random.random_range(0..12) {
+                0 => seen = read_hours(&device),
+                1 | 2 => {
+                    site_id += 1;
+                    let sql = format!("{increment}; INSERT INTO site VALUES ({site_id}, {step})");
+                    other.execute(&sql, &[], &script_options).unwrap();
+                    committed[index] += 1;
+                    commit_base_lsn = device.get_status().snapshot.unwrap().id.lsn;
+                }
+                3 | 4 => {
+                    let options = if random.random() { &second_run } else { &script_options };
+                    device.execute(&increment, &[], options).unwrap();
+                    device.wait_for_own_writes();
+                    (seen[index], committed[index]) = (seen[index] + 1, committed[index] + 1);
+                }
+                // The parent may be missing from the snapshot of the last read.
+                5 => {
+                    let sql = format!("INSERT INTO note VALUES (NULL, {site_id}, {step})");
+                    device.execute(&sql, &[], &second_run).unwrap();
+                    device.wait_for_own_writes();
+                    note_bodies.push(step);
+                }
+                6 if let Some(body) = note_bodies.pop() => {
+                    let verb = ["DELETE FROM note", "UPDATE note SET body = -body"][index % 2];
+                    let sql = format!("{verb} WHERE body = {body}");
+                    write_checked(&device, &sql, random).expect(&context);
+                }
+                _ => {
+                    let sql = format!("UPDATE task SET hours = {} WHERE id = {index}", step * 100);
+                    let lsn = device.get_status().snapshot.unwrap().id.lsn;
+                    let error_kind = write_checked(&device, &sql, random).err().map(|it| it.kind);
+                    let is_unseen = seen[index] != committed[index];
+                    assert_eq!(error_kind, is_unseen.then_some(ErrorKind::Conflict), "{context}");
+                    if is_unseen {
+                        conflict_count += 1;
+                        unseen_move_count += u32::from(lsn > commit_base_lsn);
+                        // The repetition passes. Only its snapshot is known from then on.
+                        device.wait_for_own_writes();
+                        if lsn <= commit_base_lsn {
+                            device.sync().unwrap();
+                        }
+                        write_checked(&device, &sql, random).expect(&context);
+                    }
+                    (seen[index], committed[index]) = (step * 100, step * 100);
+                    if is_unseen {
+                        seen = read_hours(&device);
+                    }
+                }
+            }
+        }
+        device.sync().unwrap();
+        assert_eq!(read_hours(&device), committed);
+    }
+    assert!(unseen_move_count >= 10, "{unseen_move_count} of {conflict_count} followed a move");
+}
+
+#[test]
+fn write_that_lacks_pages_after_a_hidden_sync_is_checked_against_the_last_read() {
+    for is_changed in [false, true] {
+        let volume = Volume::create(SCHEMA_SQL);
+        let device = volume.create_device().download_all();
+        // An unfinished transaction adds no query to the working set, so the sync only invalidates its page.
+        let mut transaction = device.begin_read(Default::default()).unwrap();
+        transaction.query(STOCK_QUERY, &[]).unwrap();
+        drop(transaction);
+        let quantity = if is_changed { 10 } else { 0 };
+        volume.commit_sql(&format!(
+            "UPDATE stock SET quantity = {quantity}; INSERT INTO stock VALUES (7)"
+        ));
+        let options = WriteOptions { retry: true, ..create_options(WriteMode::Checked) };
+        device.execute(VISIT_SQL, &[], &options).unwrap();
+        device.wait_for_own_writes();
+        device.set_offline(true);
+        let script = parse_script("UPDATE stock SET quantity = 1 WHERE rowid = 1", &[]);
+        let result = device.queue_script(&script, &Default::default()).and_then(|pending| {
+            device.set_offline(false);
+            pending.wait()
+        });
+        assert_eq!(result.err().map(|it| it.kind), is_changed.then_some(ErrorKind::Conflict));
+    }
 }

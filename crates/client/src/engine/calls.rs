@@ -57,6 +57,7 @@ impl Shared {
     /// outcomes. Returns whether there were any.
     pub(super) fn apply_device_changes(&mut self) -> bool {
         self.streams.retain(|(id, _)| self.device.has_call(*id));
+        self.drop_outdated_seen_view();
         let snapshot = self.device.state.get_snapshot();
         if self.cached_view.take_if(|view| Some(view.snapshot) != snapshot).is_some() {
             self.device.state.reclaim_space();

@@ -108,15 +108,10 @@ impl Engine {
     /// Tries to reach a snapshot with every acknowledged write that the device cannot replay
     /// exactly, but not for long.
     pub fn refresh_after_writes(&self) {
-        self.refresh_if(Device::needs_sync_before_read);
-    }
-
-    /// Waits for an arriving sync, and then tries another one if `needs_sync`.
-    pub fn refresh_if(&self, needs_sync: fn(&Device) -> bool) {
         self.lock().record_read();
         self.wait_for_arriving_sync();
         let shared = self.lock();
-        if needs_sync(&shared) && !shared.is_offline {
+        if shared.state.has_commit_without_local_run() && !shared.is_offline {
             drop(shared);
             self.try_sync_briefly();
             self.lock().record_read();

@@ -106,7 +106,7 @@ impl<'a> Attempt<'a> {
             is_online: self.is_online,
             requires_earlier_writes: self.options.requires_earlier_writes,
             is_background: self.options.is_background,
-            keeps_snapshot: self.options.keeps_snapshot,
+            hides_retry: self.options.hides_retry,
             ticket: self.ticket.clone(),
             start_statistics: self.start_statistics,
             seen_move_count: self.seen_move_count,
@@ -134,6 +134,9 @@ impl Replica {
         if attempt.mode != WriteMode::Strict {
             self.check_portable(&script.statements, attempt.is_online)?;
             self.check_portable_reads(attempt.options.based_on.as_ref(), attempt.is_online)?;
+        }
+        if attempt.options.hides_retry {
+            engine.lock().hidden_attempt_ids.insert_id(attempt.reference.id, ());
         }
         let digest = script.compute_digest();
         if let Some(pending) = self.answer_repetition(attempt, digest)? {
@@ -184,8 +187,11 @@ impl Replica {
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
-        script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         entry.accesses = self.list_accesses(&script);
+        if let Err(error) = self.add_seen_expectations(&mut script, &entry.accesses, attempt) {
+            return self.find_earlier_success(attempt, digest, error);
+        }
+        script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         if attempt.mode == WriteMode::Checked {
             engine.lock().state.add_numbered_rows(&mut script.basis, u64::MAX);
         }
@@ -501,6 +507,7 @@ impl Replica {
         if keeps_script {
             entry.add_shown_rows(&script, shown_rows);
             entry.accesses = session.list_accesses(&script);
+            self.check_against_seen_view(&script, &entry.accesses, session.get_view(), attempt)?;
             entry.set_script(script);
         }
         let submission = Submission {

@@ -32,7 +32,7 @@ const LINEAR_FUNCTIONS: &[&str] = &[
 /// Returns the view of a read, unless it has to be built or refreshed first.
 fn find_ready_view(shared: &mut Shared, options: ReadOptions) -> Option<View> {
     shared.record_read();
-    if shared.is_sync_arriving() || shared.needs_sync_before_read() {
+    if shared.is_sync_arriving() || shared.state.has_commit_without_local_run() {
         return None;
     }
     let live_count = shared.state.get_live_entry_count();

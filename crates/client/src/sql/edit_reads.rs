@@ -68,6 +68,6 @@ impl Replica {
         let shared = self.engine.lock_current();
         !shared.is_offline
             && !shared.is_unreachable
-            && (shared.is_sync_arriving() || shared.needs_sync_before_read())
+            && (shared.is_sync_arriving() || shared.state.has_commit_without_local_run())
     }
 }

@@ -96,39 +96,6 @@ impl Device {
         self.read_pattern.expects_read_after_write = true;
     }
 
-    /// Keeps the write `id` from causing a sync by its outcome, unless it is `strict`, or `checked` and the
-    /// device cannot replay it. The next read syncs instead.
-    pub fn omit_sync_of_write(&mut self, id: TransactionId) {
-        self.ids_without_sync.retain(|id| self.state.find_entry(*id).is_some());
-        self.ids_without_sync.push(id);
-    }
-
-    /// Returns whether [`Self::omit_sync_of_write`] was called for the entry `id`.
-    pub fn is_sync_omitted(&self, id: TransactionId) -> bool {
-        self.ids_without_sync.contains(&id)
-    }
-
-    fn omits_sync_of_commit(&self, entry: &OutboxEntry) -> bool {
-        let is_replayable = entry.mode == WriteMode::Checked
-            && entry.is_recorded
-            && !entry.footprint.has_placeholder;
-        (entry.mode == WriteMode::Script || is_replayable)
-            && self.ids_without_sync.contains(&entry.get_id())
-    }
-
-    /// Returns whether a commit needs a sync even if no read follows, so that offline reads can show it.
-    pub fn needs_sync_after_writes(&self) -> bool {
-        let entries = &self.state.ledger.entries;
-        let mut sequences = entries.get_index().committed_without_local_run.iter();
-        sequences.any(|sequence| !self.omits_sync_of_commit(entries.get_entry(*sequence)))
-    }
-
-    /// Returns whether only a sync can show the rows of an own commit, or those that have refused a write.
-    pub fn needs_sync_before_read(&self) -> bool {
-        self.get_finished_sync_count() < self.required_sync_count
-            || self.state.has_commit_without_local_run()
-    }
-
     /// Sends `ticket` with the undecided write `id`.
     pub fn set_ticket(&mut self, id: TransactionId, ticket: Ticket) {
         self.tickets.insert(id, ticket);
@@ -189,7 +156,7 @@ impl Device {
         let pattern = &self.read_pattern;
         let is_read_expected =
             pattern.has_read_since_sync && pattern.expects_read_after_write && !has_arriving_pages;
-        let entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
+        let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
         // The next strict write is built on the new snapshot. A read needs it only for a write that
         // the device cannot replay exactly.
         let needs_snapshot = |entry: &OutboxEntry| {
@@ -198,14 +165,13 @@ impl Device {
         };
         if has_growing_prelude
             || live_count > MAX_UNSYNCED_WRITE_COUNT
-            || entries.clone().any(|it| needs_snapshot(it) && !self.omits_sync_of_commit(it))
+            || entries.clone().any(needs_snapshot)
         {
             return Some(SyncKind::Implicit);
         }
         // A cancellation is always refused, and its sync would download the requested one's pages again.
         let has_requested_sync = kinds.iter().any(|kind| matches!(kind, SyncKind::Requested(_)));
         entries
-            .filter(|entry| !self.ids_without_sync.contains(&entry.get_id()))
             .any(|entry| {
                 entry.mode == WriteMode::Checked && (entry.is_queued() || !has_requested_sync)
             })
@@ -391,12 +357,6 @@ impl Device {
     pub(super) fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         self.record_progress(1);
         self.tickets.remove(&id);
-        if matches!(outcome, Outcome::Refused(_)) && self.ids_without_sync.contains(&id) {
-            // The syncs in progress may have earlier snapshots.
-            let running = self.iterate_exchanges().filter_map(|call| call.sync.as_ref());
-            let running_count = running.chain(self.syncs.iterate_received()).count() as u64;
-            self.required_sync_count = self.get_finished_sync_count() + running_count + 1;
-        }
         self.pages.forget_write(id);
         if let Some(entry) = self.state.find_entry(id) {
             self.values.forget_values(entry);

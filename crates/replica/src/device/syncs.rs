@@ -244,7 +244,7 @@ impl Device {
             let failed_pins = std::mem::take(&mut sync.attempt.failed_pins);
             let (are_pins_traced, rows) = (sync.attempt.are_pins_traced, sync.attempt.rows.take());
             let served = sync.attempt.get_snapshot();
-            let result = self.state.finish_sync(sync.attempt);
+            let result = self.move_replica(sync.attempt);
             self.syncs.finished_count += u64::from(result.is_ok());
             // Another sync may have moved the replica further.
             let rows = rows.filter(|_| result.as_ref().ok() == served.as_ref());

@@ -93,9 +93,7 @@ impl Replica {
             // Their refusal would block this write, although it has read nothing of them.
             self.engine.wait_for_awaited_writes(|entry| entry.mode != WriteMode::Script)?;
             // The next checked write needs a snapshot that includes this one.
-            if !attempt.options.keeps_snapshot {
-                self.engine.lock().request_sync_with_write();
-            }
+            self.engine.lock().request_sync_with_write();
             let mut pending = self.run_attempt(script, &attempt)?;
             drop(writer);
             on_stored();

@@ -97,7 +97,7 @@ impl Replica {
     }
 
     fn sync_before_retry(&self, attempt: &Attempt) -> Result<()> {
-        match attempt.options.keeps_snapshot {
+        match attempt.options.hides_retry {
             true => self.engine.sync(&[], None, &mut Retry::new(&self.engine)).map(drop),
             false => self.sync_before_write(&[]).map(drop),
         }
