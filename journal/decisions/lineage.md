@@ -32,5 +32,4 @@ records the name on the name's home shard, and every creation, fork and undelete
 
 - A shard forgets all but its last 65,536 retired names.
 - A recovery that loses a volume's creation and deletion also loses the record.
-- An import is classified when it starts. A volume that takes and gives up the name during the import is missed.
 - An issuer whose clock is ahead can mint a token for the old volume that opens the new one, within that offset of the creation.

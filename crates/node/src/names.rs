@@ -153,6 +153,7 @@ pub async fn has_later_namesake(
 
 /// On the leader of the home shard, takes `name` from its holder and gives it to `holder`.
 async fn delegate_name(node: &Node, home: &Shard, name: &str, holder: Option<u32>) -> Result<()> {
+    Box::pin(home.adopt_lost_name(name)).await?;
     let mut delegation = home.get_delegation(name);
     match delegation.holder {
         None if holder.is_none() => return Ok(()),

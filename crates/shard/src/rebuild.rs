@@ -9,7 +9,7 @@ mod sources;
 use std::{collections::HashMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazypage_core::{Error, ErrorKind, Result, bail, wire::RebuildOptions};
+use lazypage_core::{Digest, Error, ErrorKind, Result, bail, wire::RebuildOptions};
 use lazypage_layers::{LayerError, ObjectId};
 use sources::{LostVolume, Sources, assign_adopted_id};
 
@@ -19,7 +19,7 @@ use crate::{
     backup::collect_objects,
     command::Operation,
     naming::NameReservation,
-    state::{Generation, LINEAGE_CLUSTER_VERSION, Volume},
+    state::{DeletedNames, Generation, LINEAGE_CLUSTER_VERSION, RetiredNames, Volume},
 };
 
 /// Volumes that are verified and adopted at a time.
@@ -66,18 +66,7 @@ impl Shard {
     /// On the leader, fails while object storage has volumes that a rebuild has yet to adopt. It reads
     /// the storage only until the shard has adopted its predecessors.
     pub async fn check_rebuild_complete(&self) -> Result<()> {
-        let generation = self.lock_state().header.generation;
-        let generation = match generation {
-            Some(generation) => generation,
-            None => self.ensure_generation(self.get_serving_term()?).await?,
-        };
-        let Some(ownership) = &self.config.ownership else { return Ok(()) };
-        if generation.oldest_owned < generation.current
-            || self.lock_state().header.rebuild_report.is_some()
-            || ownership.is_first_generation(generation.current).await
-        {
-            return Ok(());
-        }
+        let Some(generation) = self.find_incomplete_generation().await? else { return Ok(()) };
         for LostVolume { mut volume, .. } in self.find_sources(true).await?.volumes {
             assign_adopted_id(&mut volume, generation, None);
             if !volume.head.is_importing
@@ -93,6 +82,55 @@ impl Shard {
                      {command}`, or repeat it",
                     volume.name
                 );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns this cluster's generation, if it may have predecessors that a rebuild has yet to adopt.
+    async fn find_incomplete_generation(&self) -> Result<Option<Generation>> {
+        let generation = self.lock_state().header.generation;
+        let generation = match generation {
+            Some(generation) => generation,
+            None => self.ensure_generation(self.get_serving_term()?).await?,
+        };
+        let Some(ownership) = &self.config.ownership else { return Ok(None) };
+        let is_complete = generation.oldest_owned < generation.current
+            || self.lock_state().header.rebuild_report.is_some()
+            || ownership.is_first_generation(generation.current).await;
+        Ok((!is_complete).then_some(generation))
+    }
+
+    /// On the leader of the home shard of `name`, before a volume takes it. While a rebuild is
+    /// incomplete, this adopts the lost cluster's uses of that name.
+    pub async fn adopt_lost_name(&self, name: &str) -> Result<()> {
+        if self.find_incomplete_generation().await?.is_none() {
+            return Ok(());
+        }
+        let Sources { volumes, deleted_names, mut retired_names, .. } =
+            self.find_sources(true).await?;
+        let (digest, mut used_names) =
+            (Digest::hash_bytes(name.as_bytes()), DeletedNames::default());
+        let has_name = |it: &LostVolume| *it.volume.name == *name && !it.volume.head.is_importing;
+        if deleted_names.contains_id(&digest) || volumes.iter().any(has_name) {
+            used_names.insert_id(digest, ());
+        }
+        retired_names.retain(|other, _| *other == digest);
+        self.adopt_names(self.get_serving_term()?, used_names, retired_names).await
+    }
+
+    async fn adopt_names(
+        &self,
+        term: u64,
+        deleted_names: DeletedNames,
+        retired_names: RetiredNames,
+    ) -> Result<()> {
+        let operation = Operation::AdoptDeletedNames(deleted_names.iter_ids().copied().collect());
+        self.propose_in_term(term, operation).await?;
+        if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
+            for names_batch in Vec::from_iter(retired_names).chunks(NAMES_PER_COMMAND) {
+                let operation = Operation::AdoptRetiredNames(names_batch.iter().cloned().collect());
+                self.propose_in_term(term, operation).await?;
             }
         }
         Ok(())
@@ -176,16 +214,7 @@ impl Shard {
             if let Some(watermark) = purge_watermark {
                 self.propose_in_term(names.term, Operation::AdoptPurgeWatermark(watermark)).await?;
             }
-            let operation =
-                Operation::AdoptDeletedNames(deleted_names.iter_ids().copied().collect());
-            self.propose_in_term(names.term, operation).await?;
-            if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
-                for names_batch in Vec::from_iter(retired_names).chunks(NAMES_PER_COMMAND) {
-                    let operation =
-                        Operation::AdoptRetiredNames(names_batch.iter().cloned().collect());
-                    self.propose_in_term(names.term, operation).await?;
-                }
-            }
+            self.adopt_names(names.term, deleted_names, retired_names).await?;
             if report.failures.iter().all(|failure| failure.is_adopted) {
                 let report = report.clone().into();
                 let operation = Operation::AdoptGenerations { oldest_generation, report };

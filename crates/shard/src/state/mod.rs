@@ -394,7 +394,10 @@ impl ShardState {
                 })?;
             }
             Operation::Feed(operation) => self.apply_feed_operation(operation)?,
-            Operation::RetireName(digest, name) => self.header.retire_name(digest, name),
+            Operation::RetireName(digest, name) => {
+                self.purge_imports(digest);
+                self.header.retire_name(digest, name)
+            }
             Operation::AdoptRetiredNames(names) => self.header.adopt_retired_names(names),
             Operation::RaiseNameFence => self.header.name_directory.fence += 1,
             Operation::SetDelegation(name, delegation) => self.set_delegation(name, delegation)?,
@@ -611,6 +614,16 @@ impl ShardState {
     fn purge_volume(&mut self, id: VolumeId) {
         self.remove_volume(id);
         self.header.tombstones.insert_id(id, ());
+    }
+
+    /// Ends the unfinished imports to the name with `digest`. Their lineage lacks its latest volume.
+    fn purge_imports(&mut self, digest: Digest) {
+        let imports = self.iter_volumes().filter(|volume| {
+            volume.head.is_importing && Digest::hash_bytes(volume.name.as_bytes()) == digest
+        });
+        for id in Vec::from_iter(imports.map(|volume| volume.head.snapshot.volume_id)) {
+            self.purge_volume(id);
+        }
     }
 
     fn revoke_device(&mut self, device: &str) {
