@@ -1,6 +1,6 @@
 # K677: beside a second backup, `backup run --once` reports an intact backup as corrupt
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools, on release 0.4.0. It first showed in a run with random S3 delays and a retention of 8 s.
 
@@ -13,6 +13,7 @@ By reading, a continuous backup only logs the error and counts it.
 **Cause.** `Expiry::delete_expired` reads the states of the oldest, the discontinuous and the held points, and `read_blob` reports an absent blob as `Corrupt`.
 Unlike `backup status --verify`, it does not check whether the point still exists.
 
-**Proposed fix.** After `Corrupt`, list the points and holds again. If that root is gone, end this run of the expiry without an error and without a delete.
+**Fix.** After a failed read, the expiry lists the points or reads the hold again. If that root is gone, it deletes no object and reports no error.
+A runner whose newest point expires while it loads it starts again in the same way.
 
 **Case.** `recovery/concurrent_expiry_reports_corrupt_backup`.

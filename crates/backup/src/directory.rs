@@ -23,7 +23,23 @@ fn accept_not_found<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>> 
     }
 }
 
-/// Returns the path relative to `root`, and the length, of each file below `prefix`.
+/// Returns the path that the put of the temporary file `PATH#NUMBER` creates, or else `path`.
+pub(crate) fn strip_temporary_suffix(path: &str) -> &str {
+    path.split_once('#').map_or(path, |(final_path, _)| final_path)
+}
+
+pub(crate) fn is_temporary_file(path: &str) -> bool {
+    path.contains('#')
+}
+
+/// Deletes the files at `paths` that exist. `LocalFileSystem` refuses the path of a temporary one.
+pub(crate) fn delete_files(root: &Path, paths: &[String]) -> Result<()> {
+    let mut paths = paths.iter().map(|path| root.join(path));
+    paths.try_for_each(|path| accept_not_found(&path, fs::remove_file(&path)).map(drop))
+}
+
+/// Returns the path relative to `root`, and the length, of each file below `prefix`, also of the
+/// temporary ones.
 pub(crate) fn list_files(root: &Path, prefix: &str) -> Result<Vec<(String, u64)>> {
     let (mut files, mut directories) = (Vec::new(), vec![prefix.to_owned()]);
     while let Some(directory) = directories.pop() {
@@ -37,10 +53,7 @@ pub(crate) fn list_files(root: &Path, prefix: &str) -> Result<Vec<(String, u64)>
         for entry in entries {
             let entry = entry.map_err(|cause| describe_failure(&directory_path, &cause))?;
             let (file_name, path) = (entry.file_name(), entry.path());
-            // `NAME#NUMBER` is the temporary file of a put.
-            let Some(name) = file_name.to_str().filter(|name| !name.contains('#')) else {
-                continue;
-            };
+            let Some(name) = file_name.to_str() else { continue };
             match accept_not_found(&path, fs::metadata(&path))? {
                 Some(status) if status.is_dir() => directories.push(format!("{directory}/{name}")),
                 Some(status) => files.push((format!("{directory}/{name}"), status.len())),
@@ -75,6 +88,8 @@ mod tests {
         fs::write(root.join("objects/layers/a"), "abc").unwrap();
         fs::write(root.join("objects/layers/b#1"), "temporary").unwrap();
         symlink("absent", root.join("objects/deleted")).unwrap();
+        assert_eq!(list_files(root, "objects").unwrap().len(), 2);
+        delete_files(root, &["objects/layers/b#1", "objects/absent#1"].map(String::from)).unwrap();
         assert_eq!(list_files(root, "objects"), Ok(vec![("objects/layers/a".to_owned(), 3)]));
         assert_eq!(list_files(root, "holds"), Ok(Vec::new()));
         list_files(&root.join("absent"), "holds").unwrap_err();

@@ -3,16 +3,21 @@
 //! The rule for objects is that of a shard's sweep. An object at or below a point's watermark that the
 //! point does not refer to is in no continuation of it. So only the oldest point, the discontinuous ones
 //! and the held ones are read, however many there are.
+//!
+//! A point whose record is damaged or lost may be discontinuous. So it stays until it would have expired,
+//! and its successor counts as discontinuous.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use lazypage_core::Result;
+use lazypage_core::{Digest, ErrorKind, Result, wire::ClusterIdentity};
 use lazypage_layers::StoredObject;
 use parking_lot::Mutex;
 
 use crate::{
-    Hold, Repository, RestorePoint,
-    repository::{get_object_path, parse_blob_sequence},
+    Hold, PointListing, Repository, RestorePoint,
+    directory::is_temporary_file,
+    point_log::parse_sequence,
+    repository::{get_objects_prefix, parse_blob_sequence, parse_object_path},
     retention::convert_to_millis,
 };
 
@@ -41,85 +46,217 @@ fn select_expired(points: &[RestorePoint], now_ms: u64, retention_ms: u64) -> BT
     expired.map(|point| point.sequence).collect()
 }
 
+/// A point that has a marker.
+struct ListedPoint {
+    path: String,
+    /// Unless `is_intact`, it is discontinuous, has no blob, and has the time of the next intact point.
+    record: RestorePoint,
+    is_intact: bool,
+}
+
+/// Returns the points of `listing`, oldest first. `intact_points` is ascending.
+fn combine_points(listing: &PointListing, intact_points: &[RestorePoint]) -> Vec<ListedPoint> {
+    let convert_claim = |(path, sequence): (&str, u64)| {
+        let next = intact_points.get(intact_points.partition_point(|it| it.sequence < sequence));
+        let intact = next.filter(|point| point.get_path() == path).cloned();
+        let is_intact = intact.is_some();
+        let record = intact.unwrap_or_else(|| RestorePoint {
+            sequence,
+            cluster: ClusterIdentity { cluster_id: Digest::default(), shard_count: 0 },
+            created_at_ms: next.map_or(u64::MAX, |point| point.created_at_ms),
+            shards: Vec::new(),
+            revocations: String::new(),
+            is_discontinuous: true,
+            id: 0,
+        });
+        ListedPoint { path: path.to_owned(), record, is_intact }
+    };
+    listing.iter_marked_claims().map(convert_claim).collect()
+}
+
+/// Returns the points of which every other intact one is a continuation. It returns `None` while the
+/// oldest or the newest point is damaged, since nothing then proves an object to be garbage.
+fn select_roots(points: &[ListedPoint]) -> Option<Vec<&RestorePoint>> {
+    let oldest = points.first().filter(|point| point.is_intact)?;
+    points.last().filter(|point| point.is_intact)?;
+    let later_roots = points.iter().zip(&points[1..]).filter(|(previous, point)| {
+        point.is_intact && (point.record.is_discontinuous || !previous.is_intact)
+    });
+    Some(later_roots.map(|(_, point)| point).chain([oldest]).map(|it| &it.record).collect())
+}
+
+/// Returns whether a damaged one of `points` may refer to a blob that was stored for `sequence`, and
+/// that no intact point refers to.
+fn may_belong_to_damaged_point(points: &[ListedPoint], sequence: u64) -> bool {
+    let index = points.partition_point(|point| point.record.sequence < sequence);
+    points.get(index).is_some_and(|point| !point.is_intact)
+}
+
+/// How long one run of the expiry keeps the points.
+#[derive(Clone, Copy)]
+pub(crate) enum RetentionRule {
+    /// The target's retention, and at least this one.
+    Stored { minimum: Option<Duration> },
+    /// The operator's new retention, which the target may have no space to store.
+    Replaced(Duration),
+}
+
 /// What one run of the expiry keeps for the next.
 #[derive(Default)]
 pub(crate) struct Expiry {
-    points: Vec<RestorePoint>,
-    /// The sequences of the points, and the holds, by which the objects were last swept.
-    swept_roots: (Vec<u64>, Vec<Hold>),
+    intact_points: Vec<RestorePoint>,
+    damaged_paths: Vec<String>,
+    /// The paths of the points and claims, and the holds, by which the objects were last swept.
+    swept_roots: (Vec<String>, Vec<Hold>),
 }
 
 impl Expiry {
-    /// Runs the expiry once, and removes the deleted objects from `stored_objects`. It keeps at least
-    /// `own_retention`, and otherwise the target's retention.
+    /// Runs the expiry once, and removes the deleted objects from `stored_objects`. Returns whether a
+    /// point has expired.
     pub async fn delete_expired(
         &mut self,
         repository: &Repository,
         stored_objects: &Mutex<BTreeSet<StoredObject>>,
-        own_retention: Option<Duration>,
+        rule: RetentionRule,
         now_ms: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let listing = repository.list_points().await?;
-        if listing.get_claimed_sequence() > listing.get_newest_sequence() {
-            return Ok(());
+        let newest_sequence = listing.get_newest_sequence();
+        let claim_paths = listing.list_claims_above(newest_sequence);
+        let (claims, _) = repository.read_points(claim_paths.clone()).await?;
+        if newest_sequence == 0 || claims.len() < claim_paths.len() {
+            return Ok(false);
         }
-        let mut unread = BTreeSet::from_iter(listing.iter_points().cloned());
-        self.points.retain(|point| unread.remove(&point.get_path()));
-        self.points.extend(repository.read_points(Vec::from_iter(unread)).await?);
-        self.points.sort_by_key(|point| point.sequence);
-        if self.points.last().is_none_or(|point| point.sequence != listing.get_newest_sequence()) {
-            // Another expiry has deleted the listing's newest point.
-            return Ok(());
-        }
-        let retention_ms = convert_to_millis(repository.resolve_retention(own_retention).await?);
-        let expired = select_expired(&self.points, now_ms, retention_ms);
-        self.points.retain(|point| !expired.contains(&point.sequence));
-        repository.delete_other_points(&listing, &self.points).await?;
-        let [oldest, later @ ..] = &self.points[..] else { return Ok(()) };
+        let mut points = self.read_points(repository, &listing).await?;
+        let retention = match rule {
+            RetentionRule::Stored { minimum } => repository.resolve_retention(minimum).await?,
+            RetentionRule::Replaced(retention) => retention,
+        };
+        let records = Vec::from_iter(points.iter().map(|point| point.record.clone()));
+        let mut expired = select_expired(&records, now_ms, convert_to_millis(retention));
+        // A damaged point replaces no intact one.
+        let last_intact_sequence = self.intact_points.last().map_or(0, |point| point.sequence);
+        expired.retain(|sequence| *sequence < last_intact_sequence);
+        points.retain(|point| !expired.contains(&point.record.sequence));
+        let retained = points.iter().map(|point| point.path.clone()).chain(claim_paths).collect();
+        repository.delete_other_points(&listing, &retained).await?;
+
         let holds = repository.list_holds().await?;
-        let root_points = later.iter().filter(|point| point.is_discontinuous).chain([oldest]);
-        let roots = (Vec::from_iter(root_points.clone().map(|point| point.sequence)), holds);
+        let root_points = select_roots(&points);
+        let root_paths = root_points.iter().flatten().copied().chain(&claims);
+        let roots = (Vec::from_iter(root_paths.map(RestorePoint::get_path)), holds);
         if !expired.is_empty() || roots != self.swept_roots {
             // Otherwise a deleted point could return after a power loss, without its objects.
             repository.sync_points().await?;
-            self.delete_blobs(repository, &roots.1).await?;
+            let other_points = claims.iter().chain(roots.1.iter().map(|hold| &hold.point));
+            delete_blobs(repository, &points, other_points.collect(), newest_sequence).await?;
         }
-        if roots != self.swept_roots {
-            let mut garbage = repository.list_objects(None).await?;
-            for point in Vec::from_iter(root_points) {
-                let objects = repository.read_point_objects(point).await?;
-                garbage.retain(|object| objects.is_garbage(object));
-            }
-            for hold in &roots.1 {
-                let objects = repository.read_point_objects(&hold.point).await?;
-                garbage.retain(|object| !objects.referenced.contains(object));
-            }
-            let paths = garbage.iter().copied().map(get_object_path).collect();
+        if let Some(root_points) = root_points.filter(|_| roots != self.swept_roots)
+            && let Some(paths) = find_garbage(repository, root_points, &claims, &roots.1).await?
+        {
+            let garbage = BTreeSet::from_iter(paths.iter().filter_map(|it| parse_object_path(it)));
             let result = repository.delete_paths(paths).await;
             stored_objects.lock().retain(|object| !garbage.contains(object));
             result?;
             self.swept_roots = roots;
         }
-        Ok(())
+        Ok(!expired.is_empty())
     }
 
-    /// A later point refers only to blobs of the newest point, and to blobs with a higher sequence.
-    async fn delete_blobs(&self, repository: &Repository, holds: &[Hold]) -> Result<()> {
-        let newest_sequence = self.points.last().map_or(0, |point| point.sequence);
-        let points = self.points.iter().chain(holds.iter().map(|hold| &hold.point));
-        let referenced = BTreeSet::from_iter(points.flat_map(RestorePoint::iter_blob_names));
-        let mut names = repository.list_paths("states").await?;
-        names.retain(|name| {
-            parse_blob_sequence(name).is_some_and(|sequence| sequence <= newest_sequence)
-                && !referenced.contains(name)
-        });
-        repository.delete_paths(names).await
+    /// Reads the records that no earlier run has found intact.
+    async fn read_points(
+        &mut self,
+        repository: &Repository,
+        listing: &PointListing,
+    ) -> Result<Vec<ListedPoint>> {
+        let mut unread = BTreeSet::from_iter(listing.iter_points().cloned());
+        self.intact_points.retain(|point| unread.remove(&point.get_path()));
+        let (points, damaged_paths) = repository.read_points(Vec::from_iter(unread)).await?;
+        self.intact_points.extend(points);
+        self.intact_points.sort_by_key(|point| point.sequence);
+        for path in damaged_paths.iter().filter(|path| !self.damaged_paths.contains(path)) {
+            tracing::warn!(path, "the record of a restore point is damaged");
+        }
+        self.damaged_paths = damaged_paths;
+        Ok(combine_points(listing, &self.intact_points))
     }
+}
+
+/// Deletes the blobs that neither `points` nor `other_points` need, and the temporary files of the points
+/// before `newest_sequence`.
+///
+/// A later point refers only to blobs of the newest point, and to blobs with a higher sequence.
+async fn delete_blobs(
+    repository: &Repository,
+    points: &[ListedPoint],
+    other_points: Vec<&RestorePoint>,
+    newest_sequence: u64,
+) -> Result<()> {
+    let records = points.iter().map(|point| &point.record).chain(other_points);
+    let referenced = BTreeSet::from_iter(records.flat_map(RestorePoint::iter_blob_names));
+    let mut paths = repository.list_all_paths("states").await?;
+    paths.retain(|name| {
+        !referenced.contains(name)
+            && parse_blob_sequence(name).is_some_and(|sequence| {
+                sequence <= newest_sequence && !may_belong_to_damaged_point(points, sequence)
+            })
+    });
+    if repository.has_temporary_files() {
+        paths.extend(repository.list_all_paths("points").await?.into_iter().filter(|path| {
+            is_temporary_file(path) && parse_sequence(path).is_some_and(|it| it < newest_sequence)
+        }));
+    }
+    repository.delete_paths(paths).await
+}
+
+/// Returns the paths of all complete, truncated and temporary copies of the objects that are garbage. It
+/// returns `None` if another process has deleted one of `root_points` or `holds` meanwhile.
+async fn find_garbage(
+    repository: &Repository,
+    root_points: Vec<&RestorePoint>,
+    claims: &[RestorePoint],
+    holds: &[Hold],
+) -> Result<Option<Vec<String>>> {
+    let paths = repository.list_all_paths(&get_objects_prefix(None)).await?;
+    let mut garbage =
+        Vec::from_iter(paths.into_iter().filter_map(|it| Some((parse_object_path(&it)?, it))));
+    for point in root_points {
+        match repository.read_point_objects(point).await {
+            Ok(objects) => garbage.retain(|(object, _)| objects.is_garbage(object)),
+            Err(error) => {
+                let is_listed = repository.list_points().await?.contains_point(point);
+                return if is_listed { Err(error) } else { Ok(None) };
+            }
+        }
+    }
+    for claim in claims {
+        match repository.read_point_objects(claim).await {
+            // Its writer has given up, and an expiry has deleted the states that it had loaded.
+            Err(error) if error.kind == ErrorKind::Corrupt => {}
+            objects => {
+                let objects = objects?;
+                garbage.retain(|(object, _)| objects.is_garbage(object));
+            }
+        }
+    }
+    for hold in holds {
+        match repository.read_point_objects(&hold.point).await {
+            Ok(objects) => garbage.retain(|(object, _)| !objects.referenced.contains(object)),
+            Err(error) => {
+                let is_held = repository.read_hold(hold.cluster_id).await?.as_ref() == Some(hold);
+                return if is_held { Err(error) } else { Ok(None) };
+            }
+        }
+    }
+    Ok(Some(garbage.into_iter().map(|(_, path)| path).collect()))
 }
 
 #[cfg(test)]
 mod tests {
-    use lazypage_core::{Digest, VolumeId, wire::ClusterIdentity};
+    use std::sync::Arc;
+
+    use lazypage_core::VolumeId;
+    use object_store::memory::InMemory;
     use proptest::prelude::*;
 
     use super::*;
@@ -146,6 +283,79 @@ mod tests {
         assert_eq!(select_expired(&points, 50, 25), [].into());
         assert_eq!(select_expired(&points, 50, 15), [1, 2].into());
         assert_eq!(select_expired(&points, 50, 5), [1, 2, 3].into());
+    }
+
+    /// Stores the point `sequence`, whose only blob is a list of revocations, and returns it.
+    async fn store_point(repository: &Repository, sequence: u64, is_damaged: bool) -> RestorePoint {
+        let revocations = repository.write_blob(sequence, vec![0]).await.unwrap();
+        let mut point = RestorePoint { revocations, ..build_point(sequence, sequence * 10, 0) };
+        (point.cluster.shard_count, point.shards) = (0, Vec::new());
+        assert_eq!(repository.add_point(&point, sequence - 1).await, Ok(true));
+        if is_damaged {
+            repository.delete_paths(vec![point.get_path()]).await.unwrap();
+            repository.create_unique(&point.get_path(), "damaged".into()).await.unwrap();
+        }
+        point
+    }
+
+    #[tokio::test]
+    async fn damaged_points_keep_their_blobs_until_they_expire_and_their_successors_are_roots() {
+        const POINT_COUNT: u64 = 5;
+        for (damage_mask, retention_ms) in
+            (0..1 << POINT_COUNT).flat_map(|it| [(it, 0), (it, 25), (it, 99)])
+        {
+            let repository = Repository::new(Arc::new(InMemory::new()));
+            let is_damaged = |sequence: u64| damage_mask >> (sequence - 1) & 1 == 1;
+            let mut points = Vec::new();
+            for sequence in 1..=POINT_COUNT {
+                points.push(store_point(&repository, sequence, is_damaged(sequence)).await);
+            }
+            let (mut expiry, now_ms) = (Expiry::default(), POINT_COUNT * 10);
+            let rule = RetentionRule::Replaced(Duration::from_millis(retention_ms));
+            expiry.delete_expired(&repository, &Mutex::default(), rule, now_ms).await.unwrap();
+
+            points.retain(|point| {
+                let next = (point.sequence + 1..=POINT_COUNT).find(|it| !is_damaged(*it));
+                next.is_none_or(|sequence| now_ms - sequence * 10 < retention_ms)
+            });
+            let context = format!("damage_mask {damage_mask:b}, retention_ms {retention_ms}");
+            let listing = repository.list_points().await.unwrap();
+            assert!(
+                listing.iter_points().cloned().eq(points.iter().map(|it| it.get_path())),
+                "{context}"
+            );
+            let blob_names = repository.list_paths("states").await.unwrap();
+            assert!(blob_names.iter().eq(points.iter().map(|it| &it.revocations)), "{context}");
+
+            let listed_points = expiry.read_points(&repository, &listing).await.unwrap();
+            let roots = select_roots(&listed_points);
+            let roots = roots.map(|it| BTreeSet::from_iter(it.iter().map(|point| point.sequence)));
+            let oldest = points[0].sequence;
+            let expected = (!is_damaged(oldest) && !is_damaged(POINT_COUNT)).then(|| {
+                let later =
+                    (oldest + 1..=POINT_COUNT).filter(|it| !is_damaged(*it) && is_damaged(it - 1));
+                BTreeSet::from_iter(later.chain([oldest]))
+            });
+            assert_eq!(roots, expected, "{context}");
+        }
+    }
+
+    #[tokio::test]
+    async fn claim_without_marker_keeps_its_blobs_and_does_not_block_the_expiry() {
+        let repository = Repository::new(Arc::new(InMemory::new()));
+        let first = store_point(&repository, 1, false).await;
+        store_point(&repository, 2, false).await;
+        let newest = store_point(&repository, 3, false).await;
+        let claim = RestorePoint { sequence: 4, ..first };
+        repository.create_record(&claim.get_path(), &claim).await.unwrap();
+        let rule = RetentionRule::Replaced(Duration::ZERO);
+        let result =
+            Expiry::default().delete_expired(&repository, &Mutex::default(), rule, 99).await;
+        assert_eq!(result, Ok(true));
+        let claim_paths = repository.list_points().await.unwrap().list_claims_above(0);
+        assert_eq!(claim_paths, [newest.get_path(), claim.get_path()]);
+        let blob_names = repository.list_paths("states").await.unwrap();
+        assert_eq!(blob_names, [claim.revocations, newest.revocations]);
     }
 
     proptest! {

@@ -3,6 +3,8 @@
 //! A restore creates its hold, and then checks that the point exists. An expiry deletes points, and then
 //! lists the holds. So the restore sees that its point is gone, or the expiry sees the hold.
 
+use std::collections::BTreeSet;
+
 use lazypage_core::{Digest, Result, bail, error};
 use serde::{Deserialize, Serialize};
 
@@ -29,13 +31,19 @@ impl Repository {
         self.read_record(&get_hold_path(cluster_id)).await
     }
 
-    /// Returns all holds.
-    pub async fn list_holds(&self) -> Result<Vec<Hold>> {
+    /// Returns the clusters that have a hold, intact or not, in ascending order.
+    pub async fn list_hold_ids(&self) -> Result<Vec<Digest>> {
+        let paths = self.list_paths("holds").await?;
+        let ids = paths.iter().filter_map(|path| path.strip_prefix("holds/")?.parse().ok());
+        Ok(BTreeSet::from_iter(ids).into_iter().collect())
+    }
+
+    /// Returns all holds. It fails with `Corrupt` if one is damaged.
+    pub(crate) async fn list_holds(&self) -> Result<Vec<Hold>> {
         let mut holds = Vec::new();
-        for path in self.list_paths("holds").await? {
-            holds.extend(self.read_record::<Hold>(&path).await?);
+        for cluster_id in self.list_hold_ids().await? {
+            holds.extend(self.read_hold(cluster_id).await?);
         }
-        holds.sort_by_key(|hold| hold.cluster_id);
         Ok(holds)
     }
 

@@ -13,6 +13,7 @@
 //!   killed at any moment.
 //! - A point's sequence is above every one that its writer has listed before its captures, and no other
 //!   point has it (`point_log`). So concurrent writers add points in the order of the cluster's history.
+//! - A point whose record is damaged is skipped, and stays until it would have expired (`expiry`).
 //! - A listing has every file, or fails (`directory`).
 //! - An object is deleted only if the remaining points prove that none of them, and no later one,
 //!   refers to it (`expiry`).
@@ -31,13 +32,14 @@ mod repository;
 mod restore_source;
 mod retention;
 mod runner;
+mod standby;
 mod state_codec;
 
 pub use copier::ClusterSource;
 pub use holds::Hold;
 pub use location::BackupLocation;
 pub use point::{RestorePoint, read_time_ms};
-pub use point_log::PointListing;
+pub use point_log::{PointListing, PointSearch};
 pub use repository::Repository;
 pub use restore_source::{RestoreSource, SourceRecord};
 pub use runner::{BackupOptions, BackupProgress, run_backup};

@@ -3,7 +3,7 @@
 use std::{env, path::PathBuf, sync::Arc};
 
 use lazypage_core::{Result, bail, error};
-use lazypage_store::{ObjectStorageConfig, S3Config, open_object_storage};
+use lazypage_store::{S3Config, open_remote_bucket};
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -81,9 +81,7 @@ impl BackupLocation {
                 Ok(store) => Ok(Arc::new(store.with_fsync(true))),
                 Err(cause) => bail!(InvalidArgument, "cannot open the backup's directory: {cause}"),
             },
-            Self::S3(config) => {
-                open_object_storage(&ObjectStorageConfig::S3((**config).clone()), "".as_ref())
-            }
+            Self::S3(config) => open_remote_bucket(config),
         }
     }
 }

@@ -5,7 +5,7 @@
 //! claim with that sequence or a higher one, or a newer point than the one that it continues.
 //!
 //! So one sequence has at most one point. An expiry deletes the older claims first, which voids a late
-//! marker. It does nothing while the highest claim lacks its marker, since that writer may continue an
+//! marker. It keeps what the claims above the newest point refer to, since their writers may continue an
 //! older point.
 //!
 //! A marker can arrive after another writer has listed. That writer then continues the point before. If it
@@ -14,10 +14,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use lazypage_core::{Result, bail};
+use futures::{StreamExt, stream};
+use lazypage_core::{ErrorKind, Result};
 
-use crate::{Repository, RestorePoint, repository::READS_IN_FLIGHT};
+use crate::{
+    Repository, RestorePoint,
+    repository::{READS_IN_FLIGHT, decode_record},
+};
 
 const MARKER_SUFFIX: &str = ".complete";
 /// Listings of S3 omit empty objects.
@@ -29,8 +32,24 @@ impl RestorePoint {
     }
 }
 
-fn parse_sequence(path: &str) -> Option<u64> {
+pub(crate) fn parse_sequence(path: &str) -> Option<u64> {
     u64::from_str_radix(path.strip_prefix("points/")?.split_once('-')?.0, 16).ok()
+}
+
+/// The result of [`Repository::search_points`].
+pub struct PointSearch {
+    /// The newest intact point up to the requested time.
+    pub point: Option<RestorePoint>,
+    /// The damaged records after it, newest first. Their times are unknown.
+    pub damaged_paths: Vec<String>,
+}
+
+impl PointSearch {
+    /// Returns the highest sequence of `point` and of the damaged records, or 0.
+    pub(crate) fn get_last_sequence(&self) -> u64 {
+        let damaged_sequence = self.damaged_paths.first().and_then(|path| parse_sequence(path));
+        damaged_sequence.or(self.point.as_ref().map(|point| point.sequence)).unwrap_or(0)
+    }
 }
 
 /// One listing of the points.
@@ -43,6 +62,20 @@ impl PointListing {
     /// Iterates over the claims that have their marker, oldest first.
     pub(crate) fn iter_points(&self) -> impl DoubleEndedIterator<Item = &String> {
         self.paths.keys().filter(|path| self.paths.contains_key(&format!("{path}{MARKER_SUFFIX}")))
+    }
+
+    /// Iterates over the path and the sequence of each claim that a marker names, oldest first. The
+    /// claim itself may be absent.
+    pub(crate) fn iter_marked_claims(&self) -> impl DoubleEndedIterator<Item = (&str, u64)> {
+        (self.paths.iter())
+            .filter_map(|(path, sequence)| Some((path.strip_suffix(MARKER_SUFFIX)?, *sequence)))
+    }
+
+    /// Returns the claims with a sequence above `min_sequence`.
+    pub(crate) fn list_claims_above(&self, min_sequence: u64) -> Vec<String> {
+        let claims = (self.paths.iter())
+            .filter(|(path, sequence)| **sequence > min_sequence && !path.ends_with(MARKER_SUFFIX));
+        claims.map(|(path, _)| path.clone()).collect()
     }
 
     /// Returns whether `point` is complete and has not expired.
@@ -69,37 +102,60 @@ impl Repository {
         Ok(PointListing { paths: paths.collect() })
     }
 
-    /// Returns all restore points, oldest first.
-    pub async fn read_all_points(&self) -> Result<Vec<RestorePoint>> {
+    /// Returns all intact restore points, oldest first, and the paths of the damaged records.
+    pub async fn read_all_points(&self) -> Result<(Vec<RestorePoint>, Vec<String>)> {
         self.read_points(self.list_points().await?.iter_points().cloned().collect()).await
     }
 
-    /// Returns the restore points at `paths`, without those that have expired.
-    pub(crate) async fn read_points(&self, paths: Vec<String>) -> Result<Vec<RestorePoint>> {
-        stream::iter(paths)
-            .map(|path| async move { self.read_record(&path).await })
-            .buffered(READS_IN_FLIGHT)
-            .try_filter_map(|point| async move { Ok(point) })
-            .try_collect()
-            .await
+    /// Returns the intact restore points at `paths`, and the paths of the damaged ones. It omits
+    /// those that have expired.
+    pub(crate) async fn read_points(
+        &self,
+        paths: Vec<String>,
+    ) -> Result<(Vec<RestorePoint>, Vec<String>)> {
+        let mut records = stream::iter(paths)
+            .map(|path| async move { (self.read_point(&path).await, path) })
+            .buffered(READS_IN_FLIGHT);
+        let (mut points, mut damaged_paths) = (Vec::new(), Vec::new());
+        while let Some((record, path)) = records.next().await {
+            match record {
+                Err(error) if error.kind == ErrorKind::Corrupt => damaged_paths.push(path),
+                record => points.extend(record?),
+            }
+        }
+        Ok((points, damaged_paths))
     }
 
-    /// Returns the newest restore point that was created at or before `time_ms`.
+    /// Returns `None` if the record is absent. An empty one is damaged, since no listing has it otherwise.
+    async fn read_point(&self, path: &str) -> Result<Option<RestorePoint>> {
+        self.read_file(path).await?.map(|content| decode_record(path, &content)).transpose()
+    }
+
+    /// Returns the newest intact restore point that was created at or before `time_ms`.
     pub async fn find_point(&self, time_ms: u64) -> Result<Option<RestorePoint>> {
+        Ok(self.search_points(time_ms).await?.point)
+    }
+
+    /// Like [`Self::find_point`], and also returns the damaged records that it has skipped.
+    pub async fn search_points(&self, time_ms: u64) -> Result<PointSearch> {
         let mut previous_paths = Vec::new();
         'listing: loop {
             let paths = Vec::from_iter(self.list_points().await?.iter_points().rev().cloned());
             let is_repeated = std::mem::replace(&mut previous_paths, paths.clone()) == paths;
+            let mut damaged_paths = Vec::new();
             for path in paths {
-                match self.read_record::<RestorePoint>(&path).await? {
-                    Some(point) if point.created_at_ms <= time_ms => return Ok(Some(point)),
-                    Some(_) => {}
-                    None if is_repeated => bail!(Corrupt, "{path} of the backup is empty"),
+                match self.read_point(&path).await {
+                    Ok(Some(point)) if point.created_at_ms <= time_ms => {
+                        return Ok(PointSearch { point: Some(point), damaged_paths });
+                    }
+                    Ok(Some(_)) => {}
                     // It has expired, so there may be a newer one.
-                    None => continue 'listing,
+                    Ok(None) if !is_repeated => continue 'listing,
+                    Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+                    Ok(None) | Err(_) => damaged_paths.push(path),
                 }
             }
-            return Ok(None);
+            return Ok(PointSearch { point: None, damaged_paths });
         }
     }
 
@@ -120,20 +176,19 @@ impl Repository {
         }
         self.create_unique(&format!("{path}{MARKER_SUFFIX}"), MARKER_CONTENT.into()).await?;
         let listing = self.list_points().await?;
-        let later_claims = (listing.paths.iter()).filter(|(path, sequence)| {
-            **sequence > point.sequence && !path.ends_with(MARKER_SUFFIX)
-        });
-        let later_claims = self.read_points(later_claims.map(|it| it.0.clone()).collect()).await?;
-        Ok(listing.contains_point(point) && !later_claims.iter().any(|it| it.is_discontinuous))
+        let (later_claims, damaged_paths) =
+            self.read_points(listing.list_claims_above(point.sequence)).await?;
+        Ok(listing.contains_point(point)
+            && damaged_paths.is_empty()
+            && !later_claims.iter().any(|it| it.is_discontinuous))
     }
 
-    /// Deletes every claim and marker of `listing` but those of the points `retained`.
+    /// Deletes every claim and marker of `listing` but those of the claims at the paths `retained`.
     pub(crate) async fn delete_other_points(
         &self,
         listing: &PointListing,
-        retained: &[RestorePoint],
+        retained: &BTreeSet<String>,
     ) -> Result<()> {
-        let retained = BTreeSet::from_iter(retained.iter().map(RestorePoint::get_path));
         let is_other =
             |path: &&String| !retained.contains(path.strip_suffix(MARKER_SUFFIX).unwrap_or(path));
         let other_paths = Vec::from_iter(listing.paths.keys().filter(is_other).cloned());

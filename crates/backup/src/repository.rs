@@ -3,7 +3,7 @@
 //! No put replaces intact content. Some servers store an empty object if the writer dies before the body
 //! of its put, so a repeated put of the same bytes could destroy them.
 
-use std::{collections::BTreeSet, ops::Range, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, error::Error as _, io, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,14 +14,16 @@ use lazypage_core::{
 use lazypage_layers::{ObjectId, StoredObject, create_object};
 use lazypage_shard::{CaptureSummary, CopyLimiter};
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, path::Path,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, UpdateVersion,
+    path::Path,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    BackupLocation, RestorePoint, directory,
+    BackupLocation, PointSearch, RestorePoint,
+    directory::{self, is_temporary_file},
     point::{PointObjects, ShardEntry},
-    state_codec::decompress_state,
+    state_codec::{decompress_state, is_compressed_state},
 };
 
 const RECORD_VERSION: u8 = 1;
@@ -57,6 +59,13 @@ pub(crate) fn get_object_path(object: StoredObject) -> String {
     format!("objects/{}", object.to_backup_name())
 }
 
+/// Returns the object of which the file at `path` is a copy, perhaps an incomplete or temporary one.
+pub(crate) fn parse_object_path(path: &str) -> Option<StoredObject> {
+    StoredObject::from_backup_name(
+        directory::strip_temporary_suffix(path).strip_prefix("objects/")?,
+    )
+}
+
 /// Returns the prefix of the objects of one shard, or of all.
 pub(crate) fn get_objects_prefix(shard_id: Option<u32>) -> String {
     let prefix = shard_id.map_or_else(|| "layers".into(), ObjectId::get_shard_prefix);
@@ -71,6 +80,29 @@ pub(crate) fn parse_blob_sequence(name: &str) -> Option<u64> {
 pub(crate) fn decode_value<T: DeserializeOwned>(name: &str, encoded: &[u8]) -> Result<T> {
     (Input::Record.decode_value(encoded))
         .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, name, cause))
+}
+
+pub(crate) fn decode_record<T: DeserializeOwned>(path: &str, content: &[u8]) -> Result<T> {
+    match content.split_last_chunk().filter(|(body, hash)| Digest::hash_bytes(body).0 == **hash) {
+        Some(([RECORD_VERSION, value @ ..], _)) => decode_value(path, value),
+        Some(_) => bail!(UnsupportedVersion, "{path} of the backup is of a later release"),
+        None => bail!(Corrupt, "{path} of the backup does not match its digest"),
+    }
+}
+
+/// Runs `put`, and once more if another process's expiry has deleted its temporary file meanwhile.
+async fn run_put<T, Put: Future<Output = object_store::Result<T>>>(
+    put: impl Fn() -> Put,
+) -> object_store::Result<T> {
+    let is_file_missing = |error: &object_store::Error| {
+        std::iter::successors(error.source(), |&cause| cause.source())
+            .filter_map(|cause| cause.downcast_ref::<io::Error>())
+            .any(|cause| cause.kind() == io::ErrorKind::NotFound)
+    };
+    match put().await {
+        Err(error) if is_file_missing(&error) => put().await,
+        result => result,
+    }
 }
 
 impl Repository {
@@ -88,7 +120,7 @@ impl Repository {
         Self { store, root_directory: None }
     }
 
-    /// Returns the path and the length of every file below `prefix`, or fails.
+    /// Returns the path and the length of every file below `prefix`, also of the temporary ones, or fails.
     async fn list_files(&self, prefix: String) -> Result<Vec<(String, u64)>> {
         if let Some(root) = self.root_directory.clone() {
             return run_blocking(move || directory::list_files(&root, &prefix)).await;
@@ -104,42 +136,57 @@ impl Repository {
         run_blocking(move || directory::sync_directories(&root, &prefixes)).await
     }
 
-    pub(crate) async fn list_paths(&self, prefix: &str) -> Result<Vec<String>> {
+    /// Lists the files below `prefix`, also the temporary files of a directory's puts.
+    pub(crate) async fn list_all_paths(&self, prefix: &str) -> Result<Vec<String>> {
         Ok(self.list_files(prefix.to_owned()).await?.into_iter().map(|(path, _)| path).collect())
     }
 
+    pub(crate) fn has_temporary_files(&self) -> bool {
+        self.root_directory.is_some()
+    }
+
+    /// Lists the complete files below `prefix`.
+    pub(crate) async fn list_paths(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut paths = self.list_all_paths(prefix).await?;
+        paths.retain(|path| !is_temporary_file(path));
+        Ok(paths)
+    }
+
     pub(crate) async fn delete_paths(&self, paths: Vec<String>) -> Result<()> {
+        if let Some(root) = self.root_directory.clone() {
+            return run_blocking(move || directory::delete_files(&root, &paths)).await;
+        }
         let paths = stream::iter(paths).map(|path| Ok(path.into())).boxed();
         self.store.delete_stream(paths).map(accept_absence).try_for_each(async |_| Ok(())).await
+    }
+
+    async fn create_file(&self, path: &str, content: Bytes) -> object_store::Result<()> {
+        let (path, priority) = (Path::from(path), UploadPriority::Normal);
+        run_put(|| create_object(&*self.store, &path, content.clone(), priority)).await
+    }
+
+    pub(crate) async fn read_file(&self, path: &str) -> Result<Option<Bytes>> {
+        read_whole(&*self.store, &path.into()).await
     }
 
     /// Stores a version byte, `value` and a digest. Returns `false` if `path` has another record.
     pub(crate) async fn create_record(&self, path: &str, value: &impl Serialize) -> Result<bool> {
         let mut content = [&[RECORD_VERSION][..], &encode_value(value)].concat();
         content.extend(Digest::hash_bytes(&content).0);
-        let (path, priority) = (Path::from(path), UploadPriority::Normal);
-        match create_object(&*self.store, &path, content.into(), priority).await {
+        match self.create_file(path, content.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             result => result.map(|()| true).map_err(convert_storage_error),
         }
     }
 
     pub(crate) async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        let content = read_whole(&*self.store, &path.into()).await?;
-        let Some(content) = content.filter(|content| !content.is_empty()) else { return Ok(None) };
-        match content.split_last_chunk().filter(|(body, hash)| Digest::hash_bytes(body).0 == **hash)
-        {
-            Some(([RECORD_VERSION, value @ ..], _)) => decode_value(path, value).map(Some),
-            Some(_) => bail!(UnsupportedVersion, "{path} of the backup is of a later release"),
-            None => bail!(Corrupt, "{path} of the backup does not match its digest"),
-        }
+        let content = self.read_file(path).await?.filter(|content| !content.is_empty());
+        content.map(|content| decode_record(path, &content)).transpose()
     }
 
     /// Stores `content` under a name that no other writer uses.
     pub(crate) async fn create_unique(&self, path: &str, content: Bytes) -> Result<()> {
-        let result =
-            create_object(&*self.store, &path.into(), content, UploadPriority::Normal).await;
-        result.map_err(convert_storage_error)
+        self.create_file(path, content).await.map_err(convert_storage_error)
     }
 
     /// Stores a blob of the point `sequence`, and returns its name.
@@ -151,7 +198,7 @@ impl Repository {
     }
 
     async fn read_blob(&self, name: &str) -> Result<Bytes> {
-        let content = read_whole(&*self.store, &name.into()).await?;
+        let content = self.read_file(name).await?;
         let is_intact = |content: &Bytes| name.ends_with(&Digest::hash_bytes(content).to_string());
         content
             .filter(is_intact)
@@ -209,21 +256,53 @@ impl Repository {
         decode_value(&point.revocations, &self.read_blob(&point.revocations).await?)
     }
 
-    /// Returns the devices that were revoked at the newest restore point. With `allow_damaged`, it
-    /// uses the newest point whose list is intact.
+    /// Returns the devices in the lists that were stored for the damaged points of `search`.
+    ///
+    /// Such a point has one of those lists, or that of the intact point before it.
+    async fn read_unreferenced_revocations(&self, search: &PointSearch) -> Result<Vec<String>> {
+        let mut devices = Vec::new();
+        if search.damaged_paths.is_empty() {
+            return Ok(devices);
+        }
+        let first_sequence = search.point.as_ref().map_or(0, |point| point.sequence) + 1;
+        let sequences = first_sequence..=search.get_last_sequence();
+        for name in self.list_paths("states").await? {
+            if parse_blob_sequence(&name).is_some_and(|sequence| sequences.contains(&sequence)) {
+                let content = self.read_blob(&name).await?;
+                if !is_compressed_state(&content) {
+                    devices.extend(decode_value::<Vec<String>>(&name, &content)?);
+                }
+            }
+        }
+        Ok(devices)
+    }
+
+    /// Returns the devices that were revoked at the newest restore point. If its record is damaged, those
+    /// are all that it may have listed. With `allow_damaged`, it uses the newest point whose list is intact.
     pub async fn read_newest_revocations(&self, allow_damaged: bool) -> Result<Vec<String>> {
         let mut time_ms = u64::MAX;
         loop {
-            let point = (self.find_point(time_ms).await?).ok_or_else(|| {
+            let search = self.search_points(time_ms).await?;
+            let point = search.point.as_ref().ok_or_else(|| {
                 error!(SnapshotNotFound, "the backup has no intact restore point")
             })?;
-            let error = match self.read_revoked_devices(&point).await {
+            let read_devices = async {
+                let mut devices = BTreeSet::from_iter(self.read_revoked_devices(point).await?);
+                match self.read_unreferenced_revocations(&search).await {
+                    Err(error) if error.kind == ErrorKind::Corrupt && allow_damaged => {
+                        tracing::warn!(%error, "using the revocations of an earlier restore point");
+                    }
+                    later_devices => devices.extend(later_devices?),
+                }
+                Ok::<_, Error>(Vec::from_iter(devices))
+            };
+            let error = match read_devices.await {
                 Ok(devices) => return Ok(devices),
                 Err(error) if error.kind == ErrorKind::Corrupt => error,
                 Err(error) => return Err(error),
             };
             // A running backup may have expired the point meanwhile.
-            if self.list_points().await?.contains_point(&point) {
+            if self.list_points().await?.contains_point(point) {
                 if !allow_damaged || point.created_at_ms == 0 {
                     let advice = "--allow-damaged uses the revocations of an earlier point";
                     bail!(Corrupt, "{}; {advice}", error.message);
@@ -287,8 +366,7 @@ impl Repository {
     ) -> Result<BTreeSet<StoredObject>> {
         let files = self.list_files(get_objects_prefix(shard_id)).await?;
         let objects = files.into_iter().filter_map(|(path, length)| {
-            let object = StoredObject::from_backup_name(path.strip_prefix("objects/")?)?;
-            (object.length == length).then_some(object)
+            parse_object_path(&path).filter(|it| it.length == length && !is_temporary_file(&path))
         });
         Ok(objects.collect())
     }
@@ -297,7 +375,9 @@ impl Repository {
     pub(crate) async fn write_object(&self, object: StoredObject, content: Bytes) -> Result<()> {
         let (path, payload) = (get_object_path(object).into(), PutPayload::from(content));
         let put_object = async |mode: PutMode| {
-            self.store.put_opts(&path, payload.clone(), mode.into()).await.map(drop)
+            let mut options = PutOptions::from(mode);
+            options.extensions.insert(UploadPriority::Low);
+            run_put(|| self.store.put_opts(&path, payload.clone(), options.clone())).await.map(drop)
         };
         match put_object(PutMode::Create).await {
             Err(object_store::Error::AlreadyExists { .. }) => {}
@@ -369,6 +449,24 @@ mod tests {
             repository.write_object(object, CONTENT).await.unwrap();
             mock.lock_state().close_interrupted_put();
             assert_object_is_intact(&repository, stored_content).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn put_is_repeated_after_the_deletion_of_its_temporary_file() {
+        for (kind, expected_count) in
+            [(io::ErrorKind::NotFound, 2), (io::ErrorKind::StorageFull, 1)]
+        {
+            let attempt_count = std::cell::Cell::new(0);
+            let put = async || {
+                attempt_count.set(attempt_count.get() + 1);
+                Err::<(), _>(object_store::Error::Generic {
+                    store: "test",
+                    source: io::Error::from(kind).into(),
+                })
+            };
+            run_put(put).await.unwrap_err();
+            assert_eq!(attempt_count.get(), expected_count);
         }
     }
 

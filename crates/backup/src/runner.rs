@@ -14,7 +14,8 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    Digest, Error, ErrorKind, Result, bail, error, format::encode_value, wire::ClusterIdentity,
+    Digest, Error, ErrorKind, Result, VolumeId, bail, error, format::encode_value,
+    wire::ClusterIdentity,
 };
 use lazypage_shard::CaptureSummary;
 use tokio::{
@@ -25,10 +26,11 @@ use tokio::{
 use crate::{
     ClusterSource, Repository, RestorePoint,
     copier::{Capture, Copier},
-    expiry::Expiry,
+    expiry::{Expiry, RetentionRule},
     point::{PointObjects, ShardEntry},
     repository::{READS_IN_FLIGHT, convert_join_error, get_objects_prefix, run_blocking},
     retention::RETENTION_PREFIX,
+    standby::Standby,
     state_codec::compress_state,
 };
 
@@ -75,20 +77,35 @@ pub async fn run_backup(
     options: BackupOptions,
     progress: Arc<BackupProgress>,
 ) -> Result<()> {
-    let mut has_initialized_retention = false;
+    let (mut has_initialized_retention, mut standby) = (false, Standby::default());
     loop {
         let run = async {
-            let runner =
+            let mut runner =
                 Runner::open(cluster.clone(), repository.clone(), options, progress.clone())
                     .await?;
-            if !has_initialized_retention {
-                runner.initialize_retention().await?;
-                has_initialized_retention = true;
+            let result = async {
+                if !has_initialized_retention {
+                    runner.initialize_retention().await?;
+                    has_initialized_retention = true;
+                }
+                runner.run_rounds().await
+            };
+            let Err(error) = result.await else { return Ok(()) };
+            runner.copies.shutdown().await;
+            if error.kind == ErrorKind::StaleSnapshot {
+                let own_point = (runner.cluster, runner.sequence);
+                drop(runner);
+                standby.wait_for_takeover(&repository, own_point, options, &progress).await?;
+            } else if error.kind.is_transient()
+                && runner.free_space(has_initialized_retention).await
+            {
+                tracing::warn!(%error, "a round of the backup failed; retrying after an expiry");
+                return Err(describe_stale_runner());
             }
-            runner.run_rounds().await
+            Err(error)
         };
         match (run.await, options.interval) {
-            // Another process has added a point.
+            // Another process has added a point, or an expiry has freed space.
             (Err(error), _) if error.kind == ErrorKind::StaleSnapshot => {
                 sleep(MAX_CONFLICT_DELAY.mul_f64(rand::random())).await;
             }
@@ -114,13 +131,19 @@ struct ShardSlot {
     entry: ShardEntry,
     /// The uncompressed content of `entry.base`.
     base: Bytes,
+    /// The [`CaptureSummary::last_purged_id`] of `base`.
+    base_purged_id: Option<VolumeId>,
 }
 
 impl ShardSlot {
     async fn load(repository: &Repository, entry: ShardEntry) -> Result<Self> {
         let (base, state) = repository.read_base_and_state(&entry).await?;
-        let summary = Some(CaptureSummary::decode(&state).await?);
-        Ok(Self { summary, entry, base, ..Self::default() })
+        let summary = CaptureSummary::decode(&state).await?;
+        let base_purged_id = match entry.delta {
+            Some(_) => CaptureSummary::decode(&base).await?.last_purged_id,
+            None => summary.last_purged_id,
+        };
+        Ok(Self { summary: Some(summary), entry, base, base_purged_id, ..Self::default() })
     }
 
     fn apply_capture(&mut self, Capture { time_ms, version, state }: Capture) {
@@ -133,9 +156,11 @@ impl ShardSlot {
     }
 
     /// Stores the new state as a delta, until the deltas on one base have cost as much as that base.
+    /// A purge starts a new base, since the old one may have unflushed pages of that volume.
     async fn store_state(&mut self, copier: &Copier, sequence: u64) -> Result<()> {
         let Some(state) = self.new_state.take() else { return Ok(()) };
-        let is_delta = self.entry.delta_budget_bytes > 0;
+        let is_delta =
+            self.entry.delta_budget_bytes > 0 && self.entry.last_purged_id == self.base_purged_id;
         let (input, base) =
             (state.clone(), if is_delta { self.base.clone() } else { Bytes::new() });
         let blob = run_blocking(move || Ok(compress_state(&input, &base)?)).await?;
@@ -148,7 +173,7 @@ impl ShardSlot {
             entry.delta_budget_bytes = entry.delta_budget_bytes.saturating_sub(byte_count);
         } else {
             (entry.base, entry.delta, entry.delta_budget_bytes) = (name, None, byte_count);
-            self.base = state;
+            (self.base, self.base_purged_id) = (state, entry.last_purged_id);
         }
         Ok(())
     }
@@ -170,7 +195,7 @@ struct Runner {
     revocations: Option<(Vec<String>, String)>,
     copies: JoinSet<(usize, Result<Capture>)>,
     /// Holds at most one task.
-    expiry_task: JoinSet<(Expiry, Result<()>)>,
+    expiry_task: JoinSet<(Expiry, Result<bool>)>,
 }
 
 fn collect_objects(shards: &[ShardSlot]) -> Option<PointObjects> {
@@ -186,7 +211,7 @@ async fn read_held_states(
     newest: &RestorePoint,
 ) -> Result<Vec<Digest>> {
     let hold = repository.read_hold(cluster.cluster_id).await?;
-    let Some(hold) = hold.filter(|hold| hold.newest_sequence == newest.sequence) else {
+    let Some(hold) = hold.filter(|hold| hold.newest_sequence >= newest.sequence) else {
         bail!(
             InvalidArgument,
             "the target holds the backup of cluster {}, but this is cluster {}; use another \
@@ -212,7 +237,8 @@ impl Runner {
         options: BackupOptions,
         progress: Arc<BackupProgress>,
     ) -> Result<Self> {
-        let newest = repository.find_point(u64::MAX).await?;
+        let search = repository.search_points(u64::MAX).await?;
+        let (sequence, newest) = (search.get_last_sequence(), search.point);
         let next_sequence = repository.list_points().await?.get_claimed_sequence() + 1;
         progress.point_time_ms.store(newest.as_ref().map_or(0, RestorePoint::get_time_ms), Relaxed);
         let identified = source.clone();
@@ -222,12 +248,15 @@ impl Runner {
         if let Some(point) = newest.as_ref().filter(|point| point.cluster != cluster) {
             // No state of the other cluster is kept for a slow shard, since it is of another history.
             held_states = read_held_states(&repository, cluster, point).await?;
-        } else if let Some(point) = &newest {
+        } else if let Some(point) = newest.as_ref().filter(|point| point.sequence == sequence) {
             let loads =
                 stream::iter(point.shards.clone()).map(|entry| ShardSlot::load(&repository, entry));
             match loads.buffered(READS_IN_FLIGHT).try_collect().await {
                 // The next point then refers to none of its blobs.
                 Err(error) if error.kind == ErrorKind::Corrupt => {
+                    if !repository.list_points().await?.contains_point(point) {
+                        return Err(describe_stale_runner());
+                    }
                     progress.report_error("load", &error)
                 }
                 result => shards = result?,
@@ -239,7 +268,7 @@ impl Runner {
             cluster,
             newest_objects: collect_objects(&shards),
             shards,
-            sequence: newest.map_or(0, |point| point.sequence),
+            sequence,
             next_sequence,
             revocations: None,
             copies: JoinSet::new(),
@@ -261,7 +290,22 @@ impl Runner {
         Ok(())
     }
 
-    async fn run_rounds(mut self) -> Result<()> {
+    /// Runs the expiry after a failed round, since the target may be full. Returns whether a point has expired.
+    async fn free_space(&mut self, has_initialized_retention: bool) -> bool {
+        let has_expired = matches!(self.expiry_task.join_next().await, Some(Ok((_, Ok(true)))));
+        let rule = match self.options.retention {
+            Some(retention) if !has_initialized_retention => RetentionRule::Replaced(retention),
+            minimum => RetentionRule::Stored { minimum },
+        };
+        let Copier { repository, stored_objects, progress, .. } = &*self.copier;
+        let now_ms = self.copier.read_earlier_time_ms();
+        let result =
+            Expiry::default().delete_expired(repository, stored_objects, rule, now_ms).await;
+        result.inspect_err(|error| progress.report_error("expiry", error)).unwrap_or(false)
+            || has_expired
+    }
+
+    async fn run_rounds(&mut self) -> Result<()> {
         let Some(interval) = self.options.interval else {
             self.start_copies();
             self.wait_for_copies().await?;
@@ -399,16 +443,12 @@ impl Runner {
     }
 
     fn start_expiry(&mut self, mut expiry: Expiry) {
-        let (copier, retention) = (self.copier.clone(), self.options.retention);
+        let (copier, rule) =
+            (self.copier.clone(), RetentionRule::Stored { minimum: self.options.retention });
         self.expiry_task.spawn(async move {
             let Copier { repository, stored_objects, .. } = &*copier;
             let result = expiry
-                .delete_expired(
-                    repository,
-                    stored_objects,
-                    retention,
-                    copier.read_earlier_time_ms(),
-                )
+                .delete_expired(repository, stored_objects, rule, copier.read_earlier_time_ms())
                 .await;
             (expiry, result)
         });
@@ -417,7 +457,7 @@ impl Runner {
     async fn wait_for_expiry(&mut self) -> Result<Expiry> {
         let Some(joined) = self.expiry_task.join_next().await else { return Ok(Expiry::default()) };
         let (expiry, result) = joined.map_err(convert_join_error)?;
-        result.or_else(|error| self.tolerate_error("expiry", error)).map(|()| expiry)
+        result.map(drop).or_else(|error| self.tolerate_error("expiry", error)).map(|()| expiry)
     }
 }
 

@@ -18,6 +18,11 @@ pub(crate) fn compress_state(state: &[u8], base: &[u8]) -> io::Result<Vec<u8>> {
     encoder.finish()
 }
 
+/// Returns whether `blob` is a state, and not a list of revoked devices.
+pub(crate) fn is_compressed_state(blob: &[u8]) -> bool {
+    blob.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes())
+}
+
 pub(crate) fn decompress_state(compressed: &[u8], base: &[u8]) -> io::Result<Vec<u8>> {
     let mut decoder = zstd::Decoder::with_ref_prefix(compressed, base)?;
     decoder.window_log_max(MAX_WINDOW_LOG)?;

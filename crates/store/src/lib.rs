@@ -29,5 +29,5 @@ pub use identity::{StoreSetId, read_directory_fingerprint};
 pub use membership::StoreState;
 pub use monitoring::serve_monitoring;
 pub use protocol::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
-pub use s3::S3Config;
+pub use s3::{S3Config, open_remote_bucket};
 pub use server::{StoreServer, run_store};

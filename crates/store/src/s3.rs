@@ -3,17 +3,20 @@
 //! SeaweedFS stores an empty object if the connection ends between the headers and the body of a put.
 //! lazypage stores no empty objects, so listings omit them, and a conditional put replaces them.
 
+mod connector;
+mod upload_window;
+
 use std::error::Error as _;
 use std::fmt;
 use std::future::ready;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use lazypage_core::{bail, error};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use lazypage_core::{UploadPriority, bail, error};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -24,6 +27,12 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+
+use self::connector::{Connector, UploadTimeout};
+use self::upload_window::UploadWindow;
+
+/// A put to a remote bucket is sent this often, each time with a longer timeout.
+const REMOTE_PUT_ATTEMPT_COUNT: u32 = 3;
 
 const BACKOFF: BackoffConfig = BackoffConfig {
     init_backoff: Duration::from_millis(100),
@@ -117,11 +126,16 @@ impl S3Config {
         2 * self.timeout
     }
 
-    fn build_client(&self, read_environment: impl FnOnce() -> AmazonS3Builder) -> Result<AmazonS3> {
+    fn configure_client(
+        &self,
+        read_environment: impl FnOnce() -> AmazonS3Builder,
+        is_remote: bool,
+    ) -> Result<AmazonS3Builder> {
         let mut builder = AmazonS3Builder::new();
         if self.use_credential_chain {
             // Only the credentials: the environment must not redirect requests or unsign them.
             let chain = read_environment().with_region(&self.region).with_bucket_name(&self.bucket);
+            let chain = chain.with_http_connector(Connector { idle_timeout: None });
             builder = builder.with_credentials(chain.build()?.credentials().clone());
         } else {
             builder = builder.with_access_key_id(&self.access_key_id);
@@ -131,7 +145,8 @@ impl S3Config {
             builder = builder.with_token(token);
         }
         let retry_timeout = self.get_retry_timeout();
-        builder
+        Ok(builder
+            .with_http_connector(Connector { idle_timeout: is_remote.then_some(self.timeout) })
             .with_endpoint(&self.endpoint)
             .with_region(&self.region)
             .with_bucket_name(&self.bucket)
@@ -140,8 +155,7 @@ impl S3Config {
             )
             .with_retry(RetryConfig { backoff: BACKOFF, max_retries: usize::MAX, retry_timeout })
             // Not every server has `DeleteObjects`, and a sweep deletes few objects.
-            .with_disable_bulk_delete(true)
-            .build()
+            .with_disable_bulk_delete(true))
     }
 }
 
@@ -150,22 +164,56 @@ pub(crate) fn open_bucket(
     config: &S3Config,
     read_environment: impl FnOnce() -> AmazonS3Builder,
 ) -> lazypage_core::Result<Arc<dyn ObjectStore>> {
+    create_bucket_client(config, read_environment, false)
+}
+
+/// Opens a bucket behind a link of unknown speed, such as that of a backup.
+///
+/// [`S3Config::timeout`] limits only the silence during a read. The timeout of a put follows the measured
+/// speed, and puts with [`UploadPriority::Low`] wait while the link is full.
+pub fn open_remote_bucket(config: &S3Config) -> lazypage_core::Result<Arc<dyn ObjectStore>> {
+    create_bucket_client(config, AmazonS3Builder::from_env, true)
+}
+
+fn create_bucket_client(
+    config: &S3Config,
+    read_environment: impl FnOnce() -> AmazonS3Builder,
+    is_remote: bool,
+) -> lazypage_core::Result<Arc<dyn ObjectStore>> {
     config.check_settings()?;
-    let client = (config.build_client(read_environment))
-        .map_err(|cause| error!(InvalidArgument, "the S3 settings are invalid: {cause}"))?;
-    let bucket = Bucket { client, config: config.clone() };
+    let describe_error = |cause| error!(InvalidArgument, "the S3 settings are invalid: {cause}");
+    let builder = config.configure_client(read_environment, is_remote).map_err(describe_error)?;
+    let bucket = Bucket {
+        client: builder.clone().build().map_err(describe_error)?,
+        builder,
+        checksum_client: OnceLock::new(),
+        upload_window: is_remote.then(|| UploadWindow::new(config.timeout)),
+        config: config.clone(),
+    };
     Ok(Arc::new(PrefixStore::new(bucket, config.prefix.as_str())))
 }
 
-#[derive(Debug)]
 struct Bucket {
     client: AmazonS3,
+    /// That of `client`.
+    builder: AmazonS3Builder,
+    /// Sends the puts once the bucket has demanded a checksum. Some servers refuse that header.
+    checksum_client: OnceLock<AmazonS3>,
+    /// Present if the bucket is remote.
+    upload_window: Option<UploadWindow>,
     config: S3Config,
+}
+
+impl fmt::Debug for Bucket {
+    /// Omits the credentials.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.config, formatter)
+    }
 }
 
 impl fmt::Display for Bucket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.client.fmt(formatter)
+        fmt::Display::fmt(&self.client, formatter)
     }
 }
 
@@ -187,7 +235,63 @@ fn is_reply_lost(error: &Error) -> bool {
         .is_some_and(|it| matches!(it.kind(), HttpErrorKind::Timeout | HttpErrorKind::Interrupted))
 }
 
+/// Returns whether a bucket with Object Lock has refused a put without a checksum.
+fn is_checksum_required(error: &Error) -> bool {
+    let message = error.to_string().to_ascii_lowercase();
+    message.contains("400 bad request")
+        && ["content-md5", "x-amz-checksum"].iter().any(|header| message.contains(header))
+}
+
 impl Bucket {
+    async fn send_put(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        let checksum_client = match self.checksum_client.get() {
+            Some(client) => client,
+            None => match self.client.put_opts(path, payload.clone(), options.clone()).await {
+                Err(error) if is_checksum_required(&error) => {
+                    let client =
+                        self.builder.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
+                    self.checksum_client.get_or_init(|| client)
+                }
+                result => return result,
+            },
+        };
+        checksum_client.put_opts(path, payload, options).await
+    }
+
+    /// Sends a put within `window`, and repeats it if its reply is lost.
+    async fn put_within_window(
+        &self,
+        window: &UploadWindow,
+        path: &Path,
+        payload: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
+        let priority = options.extensions.get::<UploadPriority>().copied().unwrap_or_default();
+        let (mut attempt_count, mut busy_time) = (0, Duration::ZERO);
+        loop {
+            let permit = window.admit_put(payload.content_length() as u64, priority).await;
+            options.extensions.insert(UploadTimeout(permit.timeout));
+            let start_time = Instant::now();
+            let result = self.send_put(path, payload.clone(), options.clone()).await;
+            permit.record_result(start_time.elapsed(), result.is_ok());
+            attempt_count += 1;
+            busy_time += start_time.elapsed() + BACKOFF.init_backoff;
+            let may_retry = attempt_count < REMOTE_PUT_ATTEMPT_COUNT
+                || busy_time < self.config.get_retry_timeout();
+            match result {
+                Err(error) if is_reply_lost(&error) && may_retry => {
+                    sleep(BACKOFF.init_backoff).await
+                }
+                result => return result.map_err(convert_missing_bucket),
+            }
+        }
+    }
+
     /// The library does not repeat a conditional put whose reply is lost. This does, so the caller
     /// may get `AlreadyExists` for its own object.
     async fn put_with_retries(
@@ -196,9 +300,12 @@ impl Bucket {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        if let Some(window) = &self.upload_window {
+            return self.put_within_window(window, path, payload, options).await;
+        }
         let deadline = Instant::now() + self.config.get_retry_timeout();
         loop {
-            match self.client.put_opts(path, payload.clone(), options.clone()).await {
+            match self.send_put(path, payload.clone(), options.clone()).await {
                 Err(error) if is_reply_lost(&error) && Instant::now() < deadline => {
                     sleep(BACKOFF.init_backoff).await;
                 }

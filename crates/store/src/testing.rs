@@ -36,6 +36,8 @@ pub enum S3Fault {
     MissingBucket,
     /// A put with `If-None-Match` gets 501.
     NoConditionalPut,
+    /// A put without a checksum gets 400, as in a bucket with Object Lock.
+    ChecksumRequired,
     /// The next request takes effect, and gets no reply.
     LoseOneReply,
     /// The next put whose conditions hold gets 403, and stays open until
@@ -138,6 +140,7 @@ async fn handle_request(
             .get("list-type")
             .map(|_| query.get("prefix").cloned().unwrap_or_default()),
         is_conditional: headers.contains_key("if-none-match"),
+        has_checksum: headers.contains_key("x-amz-checksum-sha256"),
         expected_etag: get_header("if-match"),
         range: get_header("range"),
         body,
@@ -168,6 +171,7 @@ struct Request {
     key: String,
     list_prefix: Option<String>,
     is_conditional: bool,
+    has_checksum: bool,
     expected_etag: Option<String>,
     range: Option<String>,
     body: Bytes,
@@ -212,6 +216,12 @@ impl S3State {
         let (status, code) = match self.fault.as_mut()? {
             S3Fault::Forbidden => (StatusCode::FORBIDDEN, "AccessDenied"),
             S3Fault::ReadOnly if is_put => (StatusCode::FORBIDDEN, "AccessDenied"),
+            S3Fault::ChecksumRequired if is_put && !request.has_checksum => {
+                let body = "<Error><Code>InvalidRequest</Code><Message>Content-MD5 OR x-amz-checksum- HTTP \
+                            header is required for Put Object requests with Object Lock parameters\
+                            </Message></Error>";
+                return Some((StatusCode::BAD_REQUEST, body).into_response());
+            }
             S3Fault::MissingBucket => (StatusCode::NOT_FOUND, "NoSuchBucket"),
             S3Fault::NoConditionalPut if request.is_conditional => {
                 (StatusCode::NOT_IMPLEMENTED, "NotImplemented")

@@ -20,7 +20,7 @@ use lazypage_backup::{
 };
 use lazypage_client::admin::Admin;
 use lazypage_core::{
-    error,
+    ErrorKind, error,
     wire::{BackupOperation, ClusterIdentity},
 };
 use serde_json::{Value, json};
@@ -196,11 +196,19 @@ async fn serve_metrics(address: Option<SocketAddr>, progress: &BackupProgress) -
     }
 }
 
+fn warn_of_damaged_points(paths: &[String]) {
+    for path in paths {
+        eprintln!("warning: {path} of the backup is damaged, so that restore point is skipped");
+    }
+}
+
 async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Report> {
     let repository = Repository::open(&arguments.credentials.parse_url(&arguments.target)?)?;
-    let newest = (repository.find_point(u64::MAX).await?)
-        .ok_or_else(|| error!(SnapshotNotFound, "the target has no restore point yet"))?;
-    let points = repository.read_all_points().await?;
+    let newest = (repository.find_point(u64::MAX).await?).ok_or_else(|| {
+        error!(SnapshotNotFound, "the target has no restore point yet, or no intact one")
+    })?;
+    let (points, damaged_paths) = repository.read_all_points().await?;
+    warn_of_damaged_points(&damaged_paths);
     let retention = repository.read_retention().await?;
     let mut verified_objects = BTreeSet::new();
     for point in points.first().into_iter().chain([&newest]).filter(|_| verify) {
@@ -210,12 +218,26 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
             result?;
         }
     }
+    if let Some(path) = damaged_paths.first().filter(|_| verify) {
+        return Err(error!(Corrupt, "{path} of the backup does not match its digest").into());
+    }
     let points = Vec::from_iter(points.iter().map(|point| {
         json!({ "time": format_point_time(point), "time_ms": point.created_at_ms, "volume_count": point.count_volumes() })
     }));
-    let holds: Vec<Value> = (repository.list_holds().await?.iter())
-        .map(|hold| json!({ "cluster_id": hold.cluster_id.to_string(), "time": format_point_time(&hold.point) }))
-        .collect();
+    let mut holds = Vec::new();
+    for cluster_id in repository.list_hold_ids().await? {
+        let time = match repository.read_hold(cluster_id).await {
+            Err(error) if error.kind == ErrorKind::Corrupt && !verify => {
+                eprintln!("warning: {}; no object expires until its release", error.message);
+                None
+            }
+            hold => match hold? {
+                Some(hold) => Some(format_point_time(&hold.point)),
+                None => continue,
+            },
+        };
+        holds.push(json!({ "cluster_id": cluster_id.to_string(), "time": time }));
+    }
     let json = json!({
         "lag_s": compute_lag_s(newest.get_time_ms()),
         "time": format_time(newest.get_time_ms()),
@@ -227,6 +249,7 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
         "retention": retention.map(|it| format_duration(it.as_millis() as u64)),
         "retention_ms": retention.map(|it| it.as_millis() as u64),
         "restore_points": points,
+        "damaged_points": damaged_paths,
         "holds": [],
     });
     let fields = [

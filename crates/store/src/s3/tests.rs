@@ -29,6 +29,37 @@ async fn a_put_whose_reply_times_out_is_repeated_and_finds_its_own_object() {
 }
 
 #[tokio::test]
+async fn put_to_a_remote_bucket_times_out_and_finds_its_own_object() {
+    let mock = S3Mock::start();
+    mock.set_fault(Some(S3Fault::LoseOneReply));
+    let config = S3Config { timeout: Duration::from_secs(2), ..mock.get_config() };
+    let error = create_object(&*open_remote_bucket(&config).unwrap(), "content").await.unwrap_err();
+    assert!(matches!(error, Error::AlreadyExists { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn puts_have_a_checksum_once_the_bucket_demands_one() {
+    let mock = S3Mock::start();
+    mock.set_fault(Some(S3Fault::ChecksumRequired));
+    let client = open_client(&mock.get_config());
+    create_object(&*client, "content").await.unwrap();
+    client.put(&"other".into(), "content".into()).await.unwrap();
+    assert_eq!(mock.lock_state().request_count, 3);
+}
+
+#[test]
+fn name_lookup_needs_no_thread_of_the_blocking_pool() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.max_blocking_threads(1).enable_all().build().unwrap();
+    let (_stall_sender, stall_receiver) = std::sync::mpsc::channel::<()>();
+    runtime.spawn_blocking(move || stall_receiver.recv());
+    let mock = S3Mock::start();
+    let endpoint = mock.get_config().endpoint.replace("127.0.0.1", "localhost");
+    let client = open_client(&S3Config { endpoint, ..mock.get_config() });
+    runtime.block_on(create_object(&*client, "content")).unwrap();
+}
+
+#[tokio::test]
 async fn a_missing_bucket_is_not_a_missing_object() {
     let (mock, path) = (S3Mock::start(), Path::from("object"));
     let client = open_client(&mock.get_config());

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use lazypage_backup::{ClusterSource, Repository, SourceRecord};
+use lazypage_backup::{ClusterSource, PointSearch, Repository, SourceRecord};
 use lazypage_client::{Client, admin::Admin};
 use lazypage_core::{
     Access, Digest, ErrorKind, error,
@@ -14,7 +14,7 @@ use lazypage_transport::{ClientConfig, token::ALL_VOLUMES};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use super::{Cluster, CredentialArguments};
+use super::{Cluster, CredentialArguments, warn_of_damaged_points};
 use crate::{
     commands::{
         credentials::load_admin_issuer, rebuild::describe_rebuild, snapshot_choice::parse_time,
@@ -75,7 +75,9 @@ pub fn restore_cluster(
         time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     });
     let RestoreArguments { verify, allow_damaged, .. } = *arguments;
-    let requested = runtime.block_on(repository.find_point(time_ms))?;
+    let PointSearch { point: requested, damaged_paths } =
+        runtime.block_on(repository.search_points(time_ms))?;
+    warn_of_damaged_points(&damaged_paths);
     // `--at` selects the data. It does not undo a revocation.
     let revoked_devices = runtime.block_on(repository.read_newest_revocations(allow_damaged))?;
     let cluster = Cluster(connect_unrevoked_admin(global, &revoked_devices)?);
@@ -175,8 +177,8 @@ pub fn release_hold(
             hold_id.unwrap_or(cluster.identify_cluster()?.cluster_id)
         }
     };
-    let holds = runtime.block_on(repository.list_holds())?;
-    let had_hold = holds.iter().any(|hold| hold.cluster_id == cluster_id);
+    let holds = runtime.block_on(repository.list_hold_ids())?;
+    let had_hold = holds.contains(&cluster_id);
     // A repeated release succeeds.
     ensure!(
         had_hold || holds.is_empty(),
