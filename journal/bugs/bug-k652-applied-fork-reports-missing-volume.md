@@ -1,6 +1,6 @@
 # K652: a fork that was created is reported as `VolumeNotFound`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core, in which three clients created, forked and deleted two names during faults.
 
@@ -16,7 +16,9 @@ fork's id. Routing also follows the parent's name. The reply then comes from `de
 **The same mistake, by reading.** `Create` claims the name before it looks for its id, and ends with `describe_volume`. `CreateSnapshot`,
 `SetRetention`, `SetMinimumUserVersion` and `Restore` resolve their volume before they look for a recorded result.
 
-**Proposed fix.** Route a request with a volume id as `Delete` is routed. Look for the fork's id, or the recorded result, before any other check.
-Describe the volume with `get_stored_volume`.
+**Fix.** If the parent does not resolve, the request is routed by the fork's name and id. `Fork` and `Create` look for their id before any other check,
+and describe that volume also if it is deleted.
+
+**Not changed.** The other four requests report `VolumeNotFound` with `may_be_applied`. Their effect has gone with the volume. The same holds for a fork that is already purged.
 
 **Case.** `storage/applied_fork_reports_missing_volume`.

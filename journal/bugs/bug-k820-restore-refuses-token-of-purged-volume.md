@@ -1,6 +1,6 @@
 # K820: `backup restore --at` refuses a token of the restored volume itself
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of K752, in 2 of 2 runs.
 
@@ -9,6 +9,6 @@ After a restore of the first point, that token gets `PermissionDenied`, although
 
 **Cause.** For a purged volume, `add_later_namesakes` starts the refused period at `header.time`, which is the time of the shard's last command.
 
-**Proposed fix.** Start it at the point's capture time.
+**Fix.** It starts at the time that the point has for that shard, which precedes its capture.
 
-**Case.** `security/k820_restore_refuses_token_of_purged_volume`. It is `racy`, since a periodic command of the shard can hide the fault.
+**Case.** `security/k820_restore_refuses_token_of_purged_volume`.

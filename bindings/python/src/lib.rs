@@ -182,19 +182,15 @@ impl Client {
         run_blocking(py, || self.0.get_admin().find_snapshot_by_time(volume, at).map(Commit::from))
     }
 
-    #[pyo3(signature = (volume, snapshot, *, base=None))]
+    #[pyo3(signature = (volume, snapshot, *, base))]
     fn restore_volume(
         &self,
         py: Python<'_>,
         volume: &str,
         snapshot: u64,
-        base: Option<u64>,
+        base: u64,
     ) -> PyResult<u64> {
-        run_blocking(py, || {
-            let admin = self.0.get_admin();
-            let get_head = || admin.get_volume_info(volume).map(|info| info.head.id.lsn);
-            admin.restore_volume(volume, snapshot, base.map_or_else(get_head, Ok)?, None)
-        })
+        run_blocking(py, || self.0.get_admin().restore_volume(volume, snapshot, base, None))
     }
 
     #[pyo3(signature = (volume, new_volume, *, snapshot=None))]

@@ -26,7 +26,9 @@ def test_restore_by_time(
         client.find_snapshot(volume, imported.time - timedelta(milliseconds=1))
     with pytest.raises(lazypage.StaleSnapshotError):
         client.restore_volume(volume, imported.lsn, base=1)
-    assert client.restore_volume(volume, imported.lsn) == 3
+    with pytest.raises(TypeError, match="base"):
+        client.restore_volume(volume, imported.lsn)  # type: ignore[call-arg]
+    assert client.restore_volume(volume, imported.lsn, base=2) == 3
     assert read_committed_rows(volume, "SELECT * FROM job") == [(1, "open")]
 
 

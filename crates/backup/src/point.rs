@@ -53,6 +53,11 @@ impl RestorePoint {
         self.shards.iter().map(|shard| shard.time_ms).min().unwrap_or(0)
     }
 
+    /// Returns the time before which it has every commit of the shard `shard_id`, or 0 if there is none.
+    pub fn get_shard_time_ms(&self, shard_id: u32) -> u64 {
+        self.shards.get(shard_id as usize).map_or(0, |shard| shard.time_ms)
+    }
+
     /// Returns the number of volumes, without deleted ones.
     pub fn count_volumes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.volume_count).sum()

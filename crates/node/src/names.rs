@@ -41,10 +41,17 @@ pub async fn find_other_shard(
     request: &Request,
 ) -> Result<Option<u32>> {
     use VolumeAdminOperation::{
-        Create, Delete, ListDeleted, ListForks, Purge, ReadFeedCommit, Undelete,
+        Create, Delete, Fork, ListDeleted, ListForks, Purge, ReadFeedCommit, Undelete,
     };
     let Request::Volume { volume, operation } = request else { return Ok(None) };
     let (name, home_id) = (&volume.name, find_home_shard(node, &volume.name));
+    // An earlier attempt may have created the fork, whose parent is gone since.
+    if let Operation::Admin(Fork { name: fork_name, id, .. }) = operation
+        && shard.resolve_volume(volume).is_err()
+        && let Some(shard_id) = Box::pin(find_stored_fork(node, fork_name, *id)).await?
+    {
+        return Ok((shard_id != shard.get_id()).then_some(shard_id));
+    }
     let shard_id = match (operation, volume.id) {
         _ if shard.get_id() == home_id && shard.get_delegation(name).shard_ids.is_empty() => {
             home_id
@@ -57,7 +64,7 @@ pub async fn find_other_shard(
             Some(id),
         ) => match shard.has_stored_volume(id, name) {
             true => shard.get_id(),
-            false => Box::pin(find_stored_volume(node, name, id)).await?,
+            false => Box::pin(find_stored_fork(node, name, id)).await?.unwrap_or(home_id),
         },
         _ if shard.resolve_volume(volume).is_ok() => shard.get_id(),
         _ => Box::pin(read_delegation(node, name)).await?.holder.unwrap_or(home_id),
@@ -71,18 +78,19 @@ async fn read_delegation(node: &Node, name: &str) -> Result<Delegation> {
     Ok(call_shard(node, find_home_shard(node, name), request).await?.delegation)
 }
 
-/// Returns the shard that has the volume `id`, deleted or not, or else the home shard of `name`.
-async fn find_stored_volume(node: &Node, name: &str, id: VolumeId) -> Result<u32> {
-    for shard_id in read_delegation(node, name).await?.shard_ids {
+/// Returns the shard that has the fork `id`, deleted or not, or another deleted volume with that id.
+async fn find_stored_fork(node: &Node, name: &str, id: VolumeId) -> Result<Option<u32>> {
+    let shard_ids = read_delegation(node, name).await?.shard_ids;
+    for shard_id in shard_ids.into_iter().chain([find_home_shard(node, name)]) {
         let NameReply { fork_names, deleted_volumes, .. } =
             call_shard(node, shard_id, NameRequest::ListVolumes(name.to_owned())).await?;
         if fork_names.get(name) == Some(&Some(id))
             || deleted_volumes.iter().any(|volume| volume.info.head.volume_id == id)
         {
-            return Ok(shard_id);
+            return Ok(Some(shard_id));
         }
     }
-    Ok(find_home_shard(node, name))
+    Ok(None)
 }
 
 /// On the leader of the home shard of `name`, lists its deleted volumes in the order of their

@@ -194,13 +194,15 @@ pub(crate) struct Fork {
 impl Operation {
     /// Returns whether the operation only retains or releases snapshots, by a lease or a name.
     pub fn changes_only_retention(&self) -> bool {
-        use VolumeOperation::{CreateName, DeleteName, RegisterDevice, ReleaseLeases, TakeLease};
+        use VolumeOperation::{
+            CreateName, DeleteName, RegisterDevice, ReleaseLeases, ResumeDevice, TakeLease,
+        };
         matches!(
             self,
             Self::RevokeDevice(..)
                 | Self::ReplayableLease(..)
                 | Self::Deduplicated(_, _, CreateName { .. })
-                | Self::Volume(_, DeleteName(_))
+                | Self::Volume(_, DeleteName(_) | ResumeDevice { .. })
                 | Self::Volume(_, TakeLease { .. } | ReleaseLeases(_) | RegisterDevice { .. })
         )
     }
@@ -284,6 +286,12 @@ pub(crate) enum VolumeOperation {
     },
     /// Records that another volume has had the name since this one was deleted.
     RecordNamesake,
+    /// Lets a device without a record read from `lsn` on, at which a predecessor of the volume ends.
+    ResumeDevice {
+        device: String,
+        lsn: Lsn,
+        duration_ms: u64,
+    },
 }
 
 /// The one kind of entry that changes a volume's content or records an outcome.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::{Result, TransactionId, VolumeId};
+use lazypage_core::{Result, TransactionId, VolumeId, wire::VolumeRef};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Delegation, Shard,
@@ -13,7 +14,47 @@ use crate::{
 /// The device that `volume list --deleted` shows for [`Shard::delete_namesake`].
 const REPAIR_DEVICE_NAME: &str = "lazypage-recovery";
 
+/// The volume that has a name, with the Unix times that order it among the other holders of that name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NameHolder {
+    /// The id of the volume.
+    pub volume_id: VolumeId,
+    /// When it took the name from another volume. Absent for the first holder, and before cluster version 5.
+    succession_time_ms: Option<u64>,
+    /// The time of the checkpoint from which a rebuild has adopted it.
+    checkpoint_time_ms: Option<u64>,
+}
+
+impl NameHolder {
+    /// Returns whether it is known to have had the name after `other`. Their periods never overlapped.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        let get_times = |holder: &Self| (holder.succession_time_ms, holder.checkpoint_time_ms);
+        get_times(self) > get_times(other)
+    }
+}
+
 impl Shard {
+    /// Describes the volume of the applied state that has `name`.
+    pub fn find_name_holder(&self, name: &str) -> Option<NameHolder> {
+        let state = self.lock_state();
+        let volume = state.resolve_volume(&VolumeRef { name: name.to_owned(), id: None }).ok()?;
+        let volume_id = volume.head.snapshot.volume_id;
+        let namesakes =
+            volume.list_earlier_histories().into_iter().filter(|it| it.volume_id.is_none());
+        // An import takes its name with its commit.
+        let import_time_ms = volume.get_import_time_ms().unwrap_or(0);
+        let report = state.header.rebuild_report.as_ref();
+        let report = report.filter(|report| report.volumes.iter().any(|it| it.id == volume_id));
+        Some(NameHolder {
+            volume_id,
+            succession_time_ms: namesakes
+                .filter_map(|it| it.end_time_ms)
+                .max()
+                .map(|it| it.max(import_time_ms)),
+            checkpoint_time_ms: report.and_then(|report| report.checkpoint_time_ms),
+        })
+    }
+
     /// Returns the id of the shard.
     pub fn get_id(&self) -> u32 {
         self.id
@@ -63,7 +104,7 @@ impl Shard {
         names
     }
 
-    /// Deletes a fork whose name a recovery has also given to a volume of another shard, unless the
+    /// Deletes a volume whose name a recovery has also given to a volume of another shard, unless the
     /// fence has risen above `name_fence`. It can be undeleted.
     pub async fn delete_namesake(
         &self,

@@ -78,8 +78,8 @@ impl Shard {
             self.propose_to_volume(volume_id, VolumeOperation::RecordNamesake).await?;
         }
         self.propose_to_volume(volume_id, VolumeOperation::BeginUndelete(transaction_id)).await?;
-        self.request_checkpoint().await?;
-        self.confirm_storage_owner().await?;
+        self.run_unless_storage_fails(self.request_checkpoint()).await?;
+        self.run_unless_storage_fails(self.confirm_storage_owner()).await?;
         let operation = VolumeOperation::FinishUndelete(transaction_id);
         let operation = match name_fence {
             Some(fence) => Operation::Fenced(fence, transaction_id, volume_id, operation),

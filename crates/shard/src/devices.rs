@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::{Lsn, Result, VolumeId, bail, wire::DeviceInfo};
+use lazypage_core::{Lsn, Result, VolumeId, VolumeRestore, bail, wire::DeviceInfo};
 
 use crate::{
     Shard, SnapshotView,
     command::VolumeOperation,
     shard::convert_to_millis,
-    state::{ShardState, Volume},
+    state::{LINEAGE_CLUSTER_VERSION, ShardState, Volume},
 };
 
 /// A read without a lease registers its device for one to two such periods.
@@ -69,6 +69,43 @@ impl Shard {
             self.propose_to_volume(volume_id, operation).await?;
         }
         self.open_head(volume_id)
+    }
+
+    /// On the leader, lets `device`, which has named the volume with its id from before `restore`, read the
+    /// restored head. The backup lacks the record of a device whose first sync followed the capture.
+    pub async fn resume_device(&self, restore: VolumeRestore, device: &str) -> Result<()> {
+        let VolumeRestore { id, last_lsn: lsn, .. } = restore;
+        let is_resumable = {
+            let state = self.lock_state();
+            let volume = state.get_volume(id)?;
+            volume.devices.get_record(device).is_none()
+                && volume.iter_restore_leases().any(|(leased_lsn, _)| leased_lsn == lsn)
+        };
+        if is_resumable && self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
+            let (device, duration_ms) =
+                (device.to_owned(), convert_to_millis(self.config.lease_duration));
+            self.propose_to_volume(id, VolumeOperation::ResumeDevice { device, lsn, duration_ms })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// On the leader, call it before `device` is told the volume's earlier ids. It registers the device at the
+    /// head, if such an id would let it pass [`Self::resume_device`].
+    pub async fn prevent_resumption(&self, volume_id: VolumeId, device: &str) -> Result<()> {
+        let volume = self.lock_state().get_volume(volume_id)?.clone();
+        let deadline_ms = volume.iter_restore_leases().map(|(_, deadline_ms)| deadline_ms).max();
+        let record = volume.devices.get_record(device);
+        drop(volume);
+        if let Some(deadline_ms) = deadline_ms
+            && record.is_none_or(|record| record.deadline_ms < deadline_ms)
+        {
+            let duration_ms = deadline_ms.saturating_sub(self.lock_state().header.time.clock_ms);
+            let operation =
+                VolumeOperation::RegisterDevice { device: device.to_owned(), duration_ms };
+            self.propose_to_volume(volume_id, operation).await?;
+        }
+        Ok(())
     }
 
     /// On the leader, lists the holders of leases whose last sync is at least `min_age_ms` ago.

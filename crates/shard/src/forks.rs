@@ -72,7 +72,7 @@ impl Shard {
     ) -> Result<()> {
         let flushed_lsn = self.lock_state().get_volume(parent.volume_id)?.manifest.get_last_lsn();
         if flushed_lsn < parent.id.lsn {
-            self.flush_intact_tails().await?;
+            self.run_unless_storage_fails(self.flush_intact_tails()).await?;
         }
         let NameClaim { fence: name_fence, is_reused, retired_id, .. } = claim_name.await?;
         let mut lineage =

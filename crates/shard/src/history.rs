@@ -174,7 +174,7 @@ impl Shard {
                 .map(|(record, _)| CommitInfo::from(record))
                 .collect();
             let (manifest, record_floor) =
-                (volume.manifest.clone(), volume.retention.get_record_floor());
+                (volume.manifest.clone(), volume.retention.get_log_floor());
             let first_commit = volume.fork_origin.as_ref().map(|origin| origin.describe_commit());
             Ok(async move {
                 let remaining_count = limit - commits.len();

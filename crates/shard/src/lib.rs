@@ -61,6 +61,7 @@ pub use backup::{CaptureSummary, CopyLimiter, NewestPoint};
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
 pub use config::{ClusterVersionGate, ShardConfig, WallClock};
+pub use delegation::NameHolder;
 pub use feed::{FeedBacklog, UnreadCommits};
 pub use forks::ForkRequest;
 pub use lazypage_layers::RawPage;

@@ -59,6 +59,13 @@ impl Shard {
         Ok(self.lock_state().get_volume(volume_id)?.get_info())
     }
 
+    /// Describes the volume `volume_id`, deleted or not, if an earlier request has created it with `name`.
+    pub fn find_created_volume(&self, volume_id: VolumeId, name: &str) -> Option<VolumeInfo> {
+        let state = self.lock_state();
+        let volume = state.get_stored_volume(volume_id).ok();
+        volume.filter(|volume| *volume.name == *name).map(|volume| volume.get_info())
+    }
+
     /// Describes the named volumes in the applied state. `leader` is left empty.
     pub fn list_volumes(&self) -> Vec<VolumeInfo> {
         let state = self.lock_state();

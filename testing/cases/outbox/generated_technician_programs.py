@@ -395,7 +395,8 @@ class Run:
         cluster.client.execute_remote(
             self.volume, "UPDATE job SET note_count = 9 WHERE id IN (3, 151)"
         )
-        cluster.client.restore_volume(self.volume, lsn)
+        head_lsn = cluster.client.query_remote(self.volume, "SELECT 1").lsn
+        cluster.client.restore_volume(self.volume, lsn, base=head_lsn)
 
     def call_online(self, function, *arguments):
         self.tablet.set_offline(False)

@@ -96,7 +96,7 @@ class Client:
         """Writes a plain SQLite file, and returns its LSN."""
     def find_snapshot(self, volume: str, at: datetime) -> Commit:
         """Returns the newest retained snapshot at or before `at`, which must have a time zone."""
-    def restore_volume(self, volume: str, snapshot: int, *, base: int | None = None) -> int:
+    def restore_volume(self, volume: str, snapshot: int, *, base: int) -> int:
         """Commits the content of `snapshot`, and returns the new LSN. `base` must be the head."""
     def fork_volume(self, volume: str, new_volume: str, *, snapshot: int | None = None) -> int:
         """Creates `new_volume` from a snapshot, by default the head, and returns its LSN."""

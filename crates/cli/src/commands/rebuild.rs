@@ -1,9 +1,10 @@
 //! `cluster rebuild`: recovers the volumes from object storage after all nodes lost their data.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
+use lazypage_client::admin::Admin;
 use lazypage_cluster::Role;
 use lazypage_core::{error, wire::RebuildOptions};
 use lazypage_shard::{RebuildFailure, RebuildReport, RebuiltVolume};
@@ -73,9 +74,7 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
         admin.take_over_storage(force, has_list.then(|| arguments.revoked_devices.clone()))?;
         check_no_partial_restore(&admin)?;
     }
-    let shards =
-        admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;
-    describe_rebuild(&shards, |counts| {
+    run_rebuild(&admin, RebuildOptions { is_dry_run, skip_checksums, allow_damaged }, |counts| {
         format!(
             "{} {counts}. Lost: commits after each LSN, volumes created since their shard's \
              checkpoint, all leases of volumes that are not deleted, and unfinished uploads.",
@@ -84,13 +83,34 @@ fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Re
     })
 }
 
-/// Merges the JSON reports of `shards`. `format_summary` gets the numbers of volumes as text.
-pub fn describe_rebuild(
-    shards: &[String],
+/// Shards that are recovered to different instants can each have a volume with one name. The servers
+/// then delete the earlier holder, which this moves to the deleted volumes of its report.
+fn move_deleted_namesakes(admin: &Admin, shards: &mut [RebuildReport]) -> Result<()> {
+    let mut names = BTreeSet::new();
+    if shards.iter().flat_map(|shard| &shard.volumes).all(|volume| names.insert(&volume.name)) {
+        return Ok(());
+    }
+    let deleted_volumes = admin.list_deleted_volumes()?;
+    let deleted_ids = BTreeSet::from_iter(deleted_volumes.iter().map(|it| it.info.head.volume_id));
+    for shard in shards {
+        let deleted = shard.volumes.extract_if(.., |volume| deleted_ids.contains(&volume.id));
+        shard.deleted_volumes.extend(deleted);
+    }
+    Ok(())
+}
+
+/// Rebuilds every shard, and merges their reports. `format_summary` gets the numbers of volumes as text.
+pub fn run_rebuild(
+    admin: &Admin,
+    options: RebuildOptions,
     format_summary: impl Fn(String) -> String,
 ) -> Result<Report> {
+    let shards = admin.rebuild_volumes(options)?;
     let shards = shards.iter().map(|json| serde_json::from_str(json));
-    let shards = shards.collect::<Result<Vec<RebuildReport>, _>>()?;
+    let mut shards = shards.collect::<Result<Vec<RebuildReport>, _>>()?;
+    if !options.is_dry_run {
+        move_deleted_namesakes(admin, &mut shards)?;
+    }
 
     let volumes = convert_volumes(&shards, |shard| &shard.volumes);
     let deleted_volumes = convert_volumes(&shards, |shard| &shard.deleted_volumes);

@@ -120,7 +120,7 @@ fn a_rebuild_to_two_instants_leaves_one_volume_with_the_name_and_loses_neither()
     runtime.block_on(store.put(&path.into(), old_bytes.into())).unwrap();
     rebuild_cluster(&cluster);
     assert_eq!(list_names(&cli.run_ok("volume list")["volumes"]), [&jobs, &staging]);
-    assert_eq!(cli.run_ok(&format!("volume info {staging}"))["lsn"], 0);
+    cli.assert_content_equals(&staging, &expected);
     assert_eq!(
         cli.run_ok("volume list --deleted")["volumes"][0]["deleted_by"],
         "lazypage-recovery"
@@ -128,7 +128,7 @@ fn a_rebuild_to_two_instants_leaves_one_volume_with_the_name_and_loses_neither()
     cli.run(&format!("volume undelete {staging}")).expect_error(1, "VolumeExists");
     cli.run_ok(&format!("volume delete {staging} --purge"));
     cli.run_ok(&format!("volume undelete {staging}"));
-    cli.assert_content_equals(&staging, &expected);
+    assert_eq!(cli.run_ok(&format!("volume info {staging}"))["lsn"], 0);
 }
 
 /// Returns the id of the volume that `command` gave the name, unless another volume has it.

@@ -10,7 +10,7 @@ use lazypage_core::{
     format::{Input, Optional, encode_value},
     wire::DeletedVolume,
 };
-use lazypage_shard::{Delegation, NameClaim, RetiredName, Shard};
+use lazypage_shard::{Delegation, NameClaim, NameHolder, RetiredName, Shard};
 use lazypage_transport::server::FrameSink;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -46,6 +46,10 @@ pub enum NameRequest {
     ListDeletedNames,
     /// See [`Shard::adopt_deleted_names`].
     AdoptDeletedNames(Vec<Digest>),
+    /// Replies `name_holder`.
+    FindHolder(String),
+    /// Deletes this volume, whose name a recovery has also given to a later one.
+    DeleteNamesake(VolumeId),
 }
 
 /// The fields that its [`NameRequest`] does not mention are empty.
@@ -61,6 +65,7 @@ pub struct NameReply {
     pub name_use: NameClaim,
     /// See [`Shard::list_deleted_names`].
     pub deleted_names: Vec<Digest>,
+    pub name_holder: Option<NameHolder>,
 }
 
 fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
@@ -145,6 +150,10 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         }
         NameRequest::ListDeletedNames => reply.deleted_names = shard.list_deleted_names(),
         NameRequest::AdoptDeletedNames(digests) => shard.adopt_deleted_names(digests).await?,
+        NameRequest::FindHolder(name) => reply.name_holder = shard.find_name_holder(&name),
+        NameRequest::DeleteNamesake(id) => {
+            repair::delete_namesake(shard, id, shard.get_name_fence()).await?
+        }
         NameRequest::Repair => repair::register_forks(node, shard).await?,
     }
     Ok(reply)

@@ -2,7 +2,7 @@
 //!
 //! A rebuild starts without delegations, and a forced shard may have lost some. Both recover each
 //! shard to another instant, so two volumes can then have one name. One of them was deleted, or
-//! created, within the lost interval. The home shard decides, and the other is deleted recoverably.
+//! created, within the lost interval. The later holder keeps the name, and the other is deleted recoverably.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,12 +10,14 @@ use std::{
 };
 
 use futures::future::join_all;
-use lazypage_core::{ErrorKind, Result, TransactionId, wire::VolumeRef};
-use lazypage_shard::Shard;
+use lazypage_core::{ErrorKind, Result, TransactionId, VolumeId, bail};
+use lazypage_shard::{NameHolder, Shard};
 
-use super::{NameRequest, call_shard, claim_name, find_home_shard};
+use super::{NameRequest, call_shard, claim_name, find_home_shard, read_delegation};
 use crate::node::Node;
 
+/// From this cluster version, the nodes answer `FindHolder` and `DeleteNamesake`.
+const NAME_HOLDER_CLUSTER_VERSION: u32 = 5;
 const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 const NAMES_PER_REQUEST: usize = 1000;
 /// From this cluster version, the home shard of a name records each deletion.
@@ -110,22 +112,52 @@ pub(super) async fn register_names(
     Ok(holders)
 }
 
-/// Claims the name of a fork, or deletes the fork if another volume has that name.
+/// Claims the name of a fork. If another volume has that name, it deletes the earlier holder.
 async fn reclaim_name(node: &Node, shard: &Shard, name: &str) -> Result<()> {
     // While the fence stays, no home shard has taken the name back in the regular way.
     let fence = shard.get_name_fence();
-    let Ok(head) = shard.resolve_volume(&VolumeRef { name: name.to_owned(), id: None }) else {
-        return Ok(());
-    };
-    match claim_name(node, shard, name).await {
-        Err(error) if error.kind == ErrorKind::VolumeExists => {
-            let id = head.snapshot.volume_id;
-            shard.delete_namesake(id, TransactionId(rand::random()), fence).await?;
-            tracing::warn!(volume = name, %id, "deleted a fork, since a recovery gave its name to two volumes");
-            Ok(())
+    while let Some(fork) = shard.find_name_holder(name) {
+        match claim_name(node, shard, name).await {
+            Err(error) if error.kind == ErrorKind::VolumeExists => {}
+            result => return result.map(drop),
         }
-        result => result.map(drop),
+        if !delete_earlier_holder(node, shard, name, fork).await? {
+            return delete_namesake(shard, fork.volume_id, fence).await;
+        }
     }
+    Ok(())
+}
+
+/// Deletes the volume of another shard than `shard` that has `name`. Returns `false`, and deletes nothing,
+/// unless `fork` is known to be the later holder.
+async fn delete_earlier_holder(
+    node: &Node,
+    shard: &Shard,
+    name: &str,
+    fork: NameHolder,
+) -> Result<bool> {
+    if !node.topology.directory.has_cluster_version(NAME_HOLDER_CLUSTER_VERSION) {
+        return Ok(false);
+    }
+    let other_id = read_delegation(node, name).await?.holder.unwrap_or(find_home_shard(node, name));
+    let other =
+        call_shard(node, other_id, NameRequest::FindHolder(name.to_owned())).await?.name_holder;
+    // Only a fork that is still named has had the name at the same time as the other volume.
+    shard.read_barrier().await?;
+    let is_named = shard.find_name_holder(name).is_some_and(|it| it.volume_id == fork.volume_id);
+    let Some(other) = other.filter(|_| is_named && other_id != shard.get_id()) else {
+        bail!(Unavailable, "the holder of the name {name:?} has changed meanwhile");
+    };
+    if fork.is_later_than(&other) {
+        call_shard(node, other_id, NameRequest::DeleteNamesake(other.volume_id)).await?;
+    }
+    Ok(fork.is_later_than(&other))
+}
+
+pub(super) async fn delete_namesake(shard: &Shard, id: VolumeId, fence: u64) -> Result<()> {
+    shard.delete_namesake(id, TransactionId(rand::random()), fence).await?;
+    tracing::warn!(%id, "deleted a volume, since a recovery gave its name to a later one too");
+    Ok(())
 }
 
 /// Removes from the delegations of `home` each shard that has purged its forks of that name.

@@ -28,6 +28,24 @@ pub async fn run_admin_operation(
 ) -> Result<()> {
     use VolumeAdminOperation::*;
     let shard = context.shard;
+    let created_volume = match &operation {
+        Create { id, .. } => Some((*id, &volume.name)),
+        Fork { id, name, .. } => Some((*id, name)),
+        _ => None,
+    };
+    // An earlier attempt may have created it. Its parent, its name or itself may be gone since.
+    if let Some((id, name)) = created_volume {
+        shard.read_barrier().await?;
+        if let Some(info) = shard.find_created_volume(id, name)
+            && !matches!(operation, Create { page_size, .. } if page_size != info.head.page_size)
+        {
+            if matches!(operation, Fork { .. }) {
+                context.check_token(id)?;
+            }
+            let info = VolumeInfo { leader: context.node.name.clone(), ..info };
+            return context.sink.send_frame(&Frame::Admin(AdminReply::Volume(info))).await;
+        }
+    }
     if matches!(operation, Create { .. }) {
         claim_name(context.node, shard, &volume.name).await?;
     }
@@ -82,6 +100,11 @@ pub async fn run_admin_operation(
                 .sink
                 .send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes)))
                 .await;
+        }
+        Info if !context.may_read_history() => {
+            let id = context.resolve_linearizably(volume).await?;
+            shard.prevent_resumption(id, &context.claims.device).await?;
+            id
         }
         _ => context.resolve_linearizably(volume).await?,
     };

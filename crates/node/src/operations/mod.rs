@@ -50,7 +50,14 @@ impl Context<'_> {
     /// Resolves a name after everything acknowledged so far is applied here.
     async fn resolve_linearizably(&self, volume: &VolumeRef) -> Result<VolumeId> {
         self.shard.read_barrier().await?;
-        self.check_token(self.shard.resolve_volume(volume)?.snapshot.volume_id)
+        let result = self.shard.resolve_volume(volume).map(|head| head.snapshot.volume_id);
+        if let Some(&restore) = result.as_ref().err().and_then(|error| error.restore.as_deref())
+            && !self.may_read_history()
+            && self.check_token(restore.id).is_ok()
+        {
+            Box::pin(self.shard.resume_device(restore, &self.claims.device)).await?;
+        }
+        self.check_token(result?)
     }
 
     /// Opens a snapshot, by default the head.
@@ -123,7 +130,8 @@ pub async fn run_operation(
             staged_script::stage_spliced_pages(context, volume_id, chunk, spliced).await
         }
         Operation::Stage(chunk) => {
-            shard.stage_chunk(context.resolve_volume(volume).await?, chunk).await
+            let volume_id = context.resolve_volume(volume).await?;
+            shard.run_unless_storage_fails(shard.stage_chunk(volume_id, chunk)).await
         }
         Operation::ListStagedChunks { transaction_id, base_lsn } => {
             let volume_id = context.resolve_linearizably(volume).await?;

@@ -39,8 +39,8 @@ pub async fn prepare_pages(
     }
 
     if chunk_count > 0 {
-        let staged =
-            shard.seal_chunks(base.volume_id, transaction_id, base_lsn, chunk_count).await?;
+        let seal = shard.seal_chunks(base.volume_id, transaction_id, base_lsn, chunk_count);
+        let staged = shard.run_unless_storage_fails(seal).await?;
         let staged_pages = staged.get_page_set();
         if let Some(index) = staged_pages.max().filter(|index| *index >= page_count) {
             bail!(InvalidArgument, "staged page {index} is past the page count {page_count}");

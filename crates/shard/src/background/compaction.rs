@@ -77,7 +77,7 @@ fn describe_volume(volume: &Volume) -> VolumeState<VolumeId> {
         retention: Retention::new(
             retention.get_snapshot_floor(),
             retention.iter_old_pins(),
-            retention.get_record_floor(),
+            retention.get_log_floor(),
         )
         .with_periodic_lsns(retention.get_periodic_snapshots().get_lsns().clone()),
     }

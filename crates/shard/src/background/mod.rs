@@ -9,6 +9,7 @@ mod budget;
 mod checkpoints;
 mod compaction;
 mod flush;
+mod outage;
 mod pinning;
 mod schedule;
 mod shared_step;
@@ -107,6 +108,10 @@ impl Shard {
     ///
     /// Concurrent calls share every step but their volume's compaction.
     pub async fn collect_garbage_now(&self, volume_id: VolumeId) -> Result<()> {
+        self.run_unless_storage_fails(self.collect_volume_garbage(volume_id)).await
+    }
+
+    async fn collect_volume_garbage(&self, volume_id: VolumeId) -> Result<()> {
         let flush = async {
             self.propose_in_term(self.get_serving_term()?, Operation::Tick).await?;
             self.flush_intact_tails().await

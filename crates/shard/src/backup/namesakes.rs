@@ -21,6 +21,8 @@ use crate::{
 pub trait NewestPoint: Sync {
     /// Returns the captured state of the shard `shard_id`, or `None` if there is no later one.
     fn read_state(&self, shard_id: u32) -> impl Future<Output = Result<Option<Bytes>>> + Send;
+    /// Returns a Unix time at or before the capture of the restored state of the shard `shard_id`.
+    fn get_restored_time_ms(&self, shard_id: u32) -> u64;
     /// Returns the home shard of `name`.
     fn find_home_shard(&self, name: &str) -> u32;
 }
@@ -65,6 +67,7 @@ pub(super) async fn add_later_namesakes(
     for volume in &newest.volumes {
         volumes_by_name.entry(&volume.name).or_default().push(volume);
     }
+    let capture_time_ms = restored.header.time.wall_ms.max(point.get_restored_time_ms(shard_id));
     let mut uses_by_shard = BTreeMap::from([(shard_id, NameUses::collect(&newest))]);
     for volume in restored.volumes.iter_mut().map(Arc::make_mut) {
         let namesakes = volumes_by_name.get(&*volume.name).map_or(&[][..], Vec::as_slice);
@@ -82,8 +85,8 @@ pub(super) async fn add_later_namesakes(
         }
         let (home, latest) = (&uses_by_shard[&home_id], later.copied().unwrap_or(volume));
         if namesakes.iter().any(|it| it.is_named()) || home.has_namesake(latest, shard_id) {
-            let release_time = latest.deletion.as_ref().map_or(restored.header.time, |it| it.time);
-            volume.lineage.refuse_tokens_until_recovery(release_time.wall_ms);
+            let release_ms = latest.deletion.as_ref().map_or(capture_time_ms, |it| it.time.wall_ms);
+            volume.lineage.refuse_tokens_until_recovery(release_ms);
         } else if let Some(retired_name) = home.header.find_retired_name(&volume.name) {
             volume.lineage.inherit_tokens(Some(retired_name));
         }

@@ -45,6 +45,14 @@ impl Volume {
         self.retention.take_lease(RESTORE_LEASE_ID, RESTORE_DEVICE, head, lease_deadline_ms)
     }
 
+    /// Iterates over the LSN and the deadline of each remaining lease of [`Self::prepare_restore`].
+    pub fn iter_restore_leases(&self) -> impl Iterator<Item = (Lsn, u64)> {
+        self.predecessors.iter().filter_map(|&Predecessor { last_lsn, .. }| {
+            let lease = self.retention.get_leases().get(&(RESTORE_LEASE_ID, last_lsn))?;
+            Some((last_lsn, lease.deadline_ms))
+        })
+    }
+
     /// Returns whether the devices that know the current id can continue with the next one.
     pub(super) fn is_prepared_for_restore(&self) -> bool {
         self.predecessors.last().is_some_and(|last| last.id == self.head.snapshot.volume_id)

@@ -141,6 +141,12 @@ impl Retention {
         self.record_floor.get_lsn().min(self.get_snapshot_floor())
     }
 
+    /// Returns the LSN from which compaction keeps the outcome records, since they date the periodic
+    /// snapshots. Below [`Self::get_record_floor`], release 0.4.0 may have dropped some.
+    pub fn get_log_floor(&self) -> Lsn {
+        self.get_record_floor().min(self.periodic.get_lsns().min().unwrap_or(Lsn::MAX))
+    }
+
     /// Returns the shortest time for which a recent commit has kept its outcome record.
     pub fn get_shortest_record_ms(&self) -> Option<u64> {
         self.shortest_record_period.map(|period| period.record_ms)
@@ -203,7 +209,6 @@ impl Retention {
     ) {
         let lsn = previous.id.lsn;
         self.snapshot_floor.schedule_step(lsn + 1, time.clock_ms, periods.snapshot_ms);
-        // The time of a periodic snapshot is in its outcome record.
         let record_ms = periods.record_ms.max(self.periodic.get_volume_retention_ms().unwrap_or(0));
         self.record_floor.schedule_step(lsn + 1, time.clock_ms, record_ms);
         if let Some(cluster_periods) = periods.periodic {

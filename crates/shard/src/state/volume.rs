@@ -340,6 +340,12 @@ impl Volume {
                 let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
                 self.devices.register_device(&device, self.head.snapshot.id.lsn, deadline_ms);
             }
+            VolumeOperation::ResumeDevice { device, lsn, duration_ms } => {
+                if self.devices.get_record(&device).is_none() {
+                    let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
+                    self.devices.register_device(&device, lsn, deadline_ms);
+                }
+            }
             VolumeOperation::AddValuePart { device, digest, value_bytes, part, timeout_ms } => {
                 self.check_extents([part.extent].into_iter(), watermark)?;
                 let deadline_ms = round_deadline(time.clock_ms, timeout_ms, LEASE_STEP_COUNT);

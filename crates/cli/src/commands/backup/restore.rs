@@ -16,9 +16,7 @@ use tokio::runtime::Runtime;
 
 use super::{Cluster, CredentialArguments, warn_of_damaged_points};
 use crate::{
-    commands::{
-        credentials::load_admin_issuer, rebuild::describe_rebuild, snapshot_choice::parse_time,
-    },
+    commands::{credentials::load_admin_issuer, rebuild::run_rebuild, snapshot_choice::parse_time},
     context::GlobalArguments,
     output::{Report, format_time},
 };
@@ -102,7 +100,7 @@ pub fn restore_cluster(
     admin.run_backup_step::<()>(BackupOperation::StageRestore { source })?;
     let options = RebuildOptions { is_dry_run: false, skip_checksums: !verify, allow_damaged };
     let time = format_time(point.get_time_ms());
-    describe_rebuild(&admin.rebuild_volumes(options)?, |counts| {
+    run_rebuild(admin, options, |counts| {
         format!(
             "restored {counts}, with every commit from before {time}. The cluster reads from the \
              backup until it has copied their pages: run `lazypage backup release` to wait for that."

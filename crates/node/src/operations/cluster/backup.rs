@@ -131,6 +131,10 @@ impl NewestPoint for LaterPoints {
         self.repository.read_later_state(&self.restored, shard_id).await
     }
 
+    fn get_restored_time_ms(&self, shard_id: u32) -> u64 {
+        self.restored.get_shard_time_ms(shard_id)
+    }
+
     fn find_home_shard(&self, name: &str) -> u32 {
         find_shard_id(name, self.restored.cluster.shard_count)
     }
