@@ -13,9 +13,12 @@ unconfirmed objects from a round that began after the drain and covers all objec
 store blocks the removal for `dead_timeout`. Each check opens the copy's file, and the draining store has the
 destinations verify their content.
 
-**Cost.** Removing a dead store takes as long as rebuilding its copies. A repair round opens every file. An object that
-can never get its third copy, such as one with the same block corrupt everywhere, blocks removals until its volume is
-purged.
+**Cost.** Removing a dead store takes as long as rebuilding its copies. A repair round opens every file.
+
+**A block that is damaged in every copy** at first blocked each removal until its volume was purged. During a drain, each holder of such an object now sends its intact
+blocks to the placements, which merge them into their own copies. The lost blocks keep a wrong checksum. Ignoring the object instead would have dropped a copy of
+its intact blocks with each removal. It needs every store that is not dead to answer, and to be of this release
+(`stores_are_replaced_although_one_block_is_damaged_in_every_copy`).
 
 **Tests.** `storage/removing_dead_stores_in_turn_loses_objects`, `storage/paused_store_is_removed_before_its_drain`,
 `storage/store_removal_trusts_missing_copies`, and

@@ -5,6 +5,8 @@
 //! seeded with the put id and the block index, so a block of another file or offset is detected.
 //! Integers are little-endian.
 
+mod partial_copy;
+
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read};
@@ -16,6 +18,7 @@ use bytes::Bytes;
 use lazypage_core::{Result, bail, error};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+pub(crate) use self::partial_copy::PartialCopy;
 use crate::page_cache;
 use crate::protocol::ObjectInfo;
 

@@ -2,6 +2,7 @@
 //!
 //! The value of a request is (set id, [`Request`]), and that of a reply (set id, store name, [`Reply`]).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -72,6 +73,9 @@ pub(crate) enum Request {
     /// Opens each copy, and with `verify_content` reads it in full. It fails unless the store is
     /// in `expected_zone`. Reply: `CopyStates`.
     Check { objects: Vec<ObjectInfo>, verify_content: bool, expected_zone: Option<String> },
+    /// The payload is the content of a damaged copy, with zeros in `lost_blocks`, and has the XXH3-128
+    /// `checksum`. The store adds the other blocks to its own copy. Reply: `Stored` or `Conflict`.
+    MergeBlocks { info: ObjectInfo, lost_blocks: BTreeSet<u64>, checksum: u128 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

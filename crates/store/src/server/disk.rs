@@ -4,7 +4,7 @@
 //! A copy enters the index only after its file and directory entry are fsynced. A corrupt copy
 //! stays on disk until an intact one replaces it, since its other blocks may be the last ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Bound;
@@ -23,9 +23,9 @@ use super::stall::StallDetector;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::object_file::{
-    MAX_HEADER_BYTES, OBJECTS_DIRECTORY, decode_header, encode_header, encode_preamble,
-    get_content_offset, get_object_path, hash_key, read_header_bytes, read_verified,
-    read_verified_with, verify_header,
+    MAX_HEADER_BYTES, OBJECTS_DIRECTORY, PartialCopy, decode_header, encode_header,
+    encode_preamble, get_content_offset, get_object_path, hash_key, read_header_bytes,
+    read_verified, read_verified_with, verify_header,
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
@@ -103,6 +103,11 @@ impl Index {
             self.status.corrupt_object_count -= u64::from(entry.is_corrupt);
         }
     }
+}
+
+fn check_object_limits(info: &ObjectInfo) -> Result<()> {
+    check_limit("the object name's length in bytes", info.key.len(), MAX_KEY_BYTES)?;
+    check_limit("the object size in bytes", info.size, MAX_OBJECT_BYTES as u64)
 }
 
 impl Disk {
@@ -215,8 +220,7 @@ impl Disk {
 
     /// Stores a copy durably. Returns `false` if the key has other content.
     pub fn write_object(&self, info: ObjectInfo, content: &[u8], is_repair: bool) -> Result<bool> {
-        check_limit("the object name's length in bytes", info.key.len(), MAX_KEY_BYTES)?;
-        check_limit("the object size in bytes", info.size, MAX_OBJECT_BYTES as u64)?;
+        check_object_limits(&info)?;
         if content.len() as u64 != info.size || xxh3_128(content) != info.checksum {
             bail!(Corrupt, "the content of {} does not match its checksum", info.key);
         }
@@ -230,12 +234,66 @@ impl Disk {
             // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
             CopyState::Present | CopyState::Missing => {}
         }
-        let result = self.reserve.admit_put(&self.data_directory, &info).and_then(|_admission| {
-            self.replace_file(
-                &self.get_path(&info.key),
-                &[&encode_preamble(&info, content), content],
-            )
-        });
+        let preamble = encode_preamble(&info, content);
+        self.write_file(info, &[&preamble, content], false).map(|()| true)
+    }
+
+    /// Returns the intact blocks of the copy of `key`, if there is one.
+    pub fn read_partial_copy(&self, key: &str) -> Result<Option<(ObjectInfo, PartialCopy)>> {
+        let _key_guard = self.lock_key(key);
+        self.read_locked_partial_copy(key)
+    }
+
+    fn read_locked_partial_copy(&self, key: &str) -> Result<Option<(ObjectInfo, PartialCopy)>> {
+        let Some(Entry { info, .. }) = self.get_entry(key) else { return Ok(None) };
+        let _operation = self.stalls.register_read(info.size);
+        let file = match File::open(self.get_path(key)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
+            file => Some(file?),
+        };
+        let copy = PartialCopy::read_blocks(file.as_ref(), &info);
+        Ok(Some((info, copy)))
+    }
+
+    /// Durably adds the blocks of `content` that are not in `lost_blocks` to the copy of `info`, which it
+    /// creates if necessary. Returns `false` if the key has other content.
+    pub fn merge_blocks(
+        &self,
+        info: ObjectInfo,
+        content: &[u8],
+        lost_blocks: &BTreeSet<u64>,
+    ) -> Result<bool> {
+        check_object_limits(&info)?;
+        let _key_guard = self.lock_key(&info.key);
+        match self.get_copy_state(&info) {
+            CopyState::Deleted => {
+                bail!(InvalidArgument, "this put of {} has been deleted", info.key)
+            }
+            CopyState::Conflicting => return Ok(false),
+            CopyState::Present | CopyState::Missing => {}
+        }
+        let (info, mut copy) = (self.read_locked_partial_copy(&info.key)?)
+            .unwrap_or_else(|| (info.clone(), PartialCopy::read_blocks(None, &info)));
+        if content.len() != copy.content.len() {
+            bail!(InvalidArgument, "{} has {} bytes, not {}", info.key, info.size, content.len());
+        }
+        if copy.merge_blocks(content, lost_blocks) || self.get_entry(&info.key).is_none() {
+            let (preamble, is_corrupt) =
+                (copy.encode_preamble(&info), !copy.lost_blocks.is_empty());
+            if !is_corrupt && xxh3_128(&copy.content) != info.checksum {
+                bail!(Corrupt, "the content of {} does not match its checksum", info.key);
+            }
+            self.write_file(info, &[&preamble, &copy.content], is_corrupt)?;
+        }
+        Ok(true)
+    }
+
+    /// Replaces the file of `info` with `parts`. The caller holds the lock of its key.
+    fn write_file(&self, info: ObjectInfo, parts: &[&[u8]], is_corrupt: bool) -> Result<()> {
+        let result = self
+            .reserve
+            .admit_put(&self.data_directory, &info)
+            .and_then(|_admission| self.replace_file(&self.get_path(&info.key), parts));
         let (mut index, time, byte_count) = (self.index.lock(), Instant::now(), info.size);
         if let Err(error) = result {
             let message = error.message.clone();
@@ -245,8 +303,8 @@ impl Disk {
             return Err(error);
         }
         index.failed_write.take_if(|failed| failed.byte_count <= byte_count);
-        index.insert_entry(Entry { info, is_corrupt: false, write_time: Some(time) });
-        Ok(true)
+        index.insert_entry(Entry { info, is_corrupt, write_time: Some(time) });
+        Ok(())
     }
 
     /// Returns `None` if there is no copy.

@@ -240,7 +240,9 @@ impl Store {
         };
         let permits = match request {
             Request::Gossip(_) => &self.gossip_permits,
-            Request::Put { .. } | Request::Delete { .. } => &self.write_permits,
+            Request::Put { .. } | Request::MergeBlocks { .. } | Request::Delete { .. } => {
+                &self.write_permits
+            }
             _ => &self.read_permits,
         };
         // A cancelled request stops waiting, or a stuck disk would accumulate them without limit.
@@ -273,18 +275,28 @@ impl Store {
         responder.send_reply(encode_message(&(set_id, &self.name, reply), [&payload]));
     }
 
+    /// Runs `write`, which returns whether the key has no other content.
+    fn store_copy(&self, payload: &[u8], write: impl FnOnce() -> Result<bool>) -> Result<Reply> {
+        self.check_active()?;
+        self.save_set_id()?;
+        let is_stored = write()?;
+        // A drain that began meanwhile may have been reported complete without this copy.
+        self.check_active()?;
+        metrics::counter!("lazypage_store_written_bytes_total").increment(payload.len() as u64);
+        Ok(if is_stored { Reply::Stored { zone: self.zone.clone() } } else { Reply::Conflict })
+    }
+
     fn execute_request(&self, request: Request, payload: Bytes) -> Result<(Reply, Bytes)> {
         let reply = match request {
             Request::Gossip(membership) => self.handle_gossip(membership),
             Request::Put { info, is_repair } => {
-                self.check_active()?;
-                self.save_set_id()?;
-                let is_stored = self.disk.write_object(info, &payload, is_repair)?;
-                // A drain that began meanwhile may have been reported complete without this copy.
-                self.check_active()?;
-                metrics::counter!("lazypage_store_written_bytes_total")
-                    .increment(payload.len() as u64);
-                if is_stored { Reply::Stored { zone: self.zone.clone() } } else { Reply::Conflict }
+                self.store_copy(&payload, || self.disk.write_object(info, &payload, is_repair))?
+            }
+            Request::MergeBlocks { info, lost_blocks, checksum } => {
+                if xxhash_rust::xxh3::xxh3_128(&payload) != checksum {
+                    bail!(Corrupt, "the blocks of {} do not match their checksum", info.key);
+                }
+                self.store_copy(&payload, || self.disk.merge_blocks(info, &payload, &lost_blocks))?
             }
             Request::Get { key, range } => match self.disk.read_object(&key, &range)? {
                 Some(found) => return Ok(build_content_reply(found)),

@@ -70,18 +70,20 @@ impl Store {
             metrics::gauge!("lazypage_store_corrupt_objects")
                 .set(status.corrupt_object_count as f64);
 
-            let is_any_draining =
-                membership.members.values().any(|member| member.state == StoreState::Draining);
             let factor = match counts.unconfirmed_count {
                 0 => IDLE_PAUSE_FACTOR,
                 // An operator's command waits for the next count.
-                _ if is_any_draining => 0,
+                _ if self.is_any_draining() => 0,
                 _ => BUSY_PAUSE_FACTOR,
             };
             let idle_pause = start_time.elapsed() * factor;
             sleep(self.tuning.repair_interval).await;
             let _ = timeout(idle_pause.min(self.tuning.dead_timeout), changes.changed()).await;
         }
+    }
+
+    fn is_any_draining(&self) -> bool {
+        self.topology.get_membership().members.values().any(|it| it.state == StoreState::Draining)
     }
 
     /// Returns the stores among which the placements of each object are chosen.
@@ -196,7 +198,7 @@ impl Store {
         placements: Placements,
     ) -> bool {
         let key = info.key.clone();
-        let is_final = matches!(action, Action::Keep | Action::Delete | Action::RemoveSurplus);
+        let mut is_final = matches!(action, Action::Keep | Action::Delete | Action::RemoveSurplus);
         let result = match action {
             Action::Keep => self.verify_drained_object(&info, &placements).await,
             Action::Wait => Ok(()),
@@ -206,7 +208,14 @@ impl Store {
                 let min_duration_s = byte_count as f64 * MAX_CONCURRENT_COPIES as f64 / rate;
                 let destinations = indexes.iter().map(|&index| &placements[index]).collect();
                 let pause = sleep(Duration::from_secs_f64(min_duration_s));
-                tokio::join!(self.send_copies(info, destinations), pause).0
+                match tokio::join!(self.send_copies(info, destinations), pause).0 {
+                    // No repair can complete it, so it must not block the drain.
+                    Err(error) if error.kind == ErrorKind::Corrupt && self.is_any_draining() => {
+                        is_final = true;
+                        self.send_intact_blocks(key.clone(), &placements).await
+                    }
+                    result => result,
+                }
             }
             Action::Delete => {
                 self.access_disk(move |store| {

@@ -133,3 +133,43 @@ async fn store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_co
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_are_replaced_although_one_block_is_damaged_in_every_copy() {
+    const BLOCK_BYTES: usize = 4096;
+    let mut cluster = TestCluster::start(3).await;
+    let (client, path, content) =
+        (cluster.client.clone(), build_path(0), build_content(0, 5 * BLOCK_BYTES));
+    client.put(&path, content.clone().into()).await.unwrap();
+    cluster.wait_for_three_copies(1).await;
+    for store in &mut cluster.stores {
+        store.stop().await;
+    }
+    // Only the store with its index has each of the first three blocks. None has the last.
+    for (store_index, store) in cluster.stores.iter_mut().enumerate() {
+        let file_path = store.list_files().remove(0);
+        let mut bytes = std::fs::read(&file_path).unwrap();
+        let content_offset = bytes.len() - content.len();
+        for block_index in [0, 1, 2, 4].into_iter().filter(|index| *index != store_index) {
+            bytes[content_offset + block_index * BLOCK_BYTES] ^= 1;
+        }
+        std::fs::write(file_path, bytes).unwrap();
+        store.start().await;
+    }
+    for store_index in 0..3 {
+        cluster.add_store().await;
+        let name = format!("store{store_index}");
+        wait_until(async || client.set_store_state(&name, StoreState::Draining).await.is_ok())
+            .await;
+        remove_drained_store(&client, &name).await;
+        cluster.stores[store_index].stop().await;
+    }
+    let intact_length = 4 * BLOCK_BYTES;
+    for store in &cluster.stores[3..] {
+        let bytes = std::fs::read(store.list_files().remove(0)).unwrap();
+        assert!(bytes[bytes.len() - content.len()..][..intact_length] == content[..intact_length]);
+    }
+    let read_range = async |end: usize| client.get_range(&path, 0..end as u64).await;
+    assert!(read_range(intact_length).await.unwrap() == content[..intact_length]);
+    read_range(content.len()).await.unwrap_err();
+}
