@@ -1,6 +1,6 @@
 # K632: a full disk in the default layout stops all nodes, and none starts again
 
-Status: fixed. A disk that another program fills completely still stops its node
+Status: fixed
 
 **Found by** an independent test of replication and machine procedures, in 3 of 3 runs.
 
@@ -34,7 +34,19 @@ With that checkpoint, commits continued within the first attempt or a few second
 
 **Cost.** One `fstatvfs` for each fsync. The last 512 MiB of a disk, or the last eighth of a small one, take no commits. No stored format changes.
 
-**Remains.** A node whose disk fills alone, or is filled by another program, stops. It needs a few KiB to start. A preallocated file that the log releases would cover that.
-
 **Tests.** `storage/full_shared_disk_stops_all_nodes`; `full_disk_opens_without_a_copy` (generated) and `nearly_full_disk_deletes_purged_entries_early` in
 `crates/consensus/src/wal/tests.rs`; `disk_pressure_is_that_of_a_responding_majority` in `crates/consensus/tests/replication.rs`.
+
+## A disk that fills completely
+
+A node whose disk filled alone, or was filled by another program, still exited, and needed a few KiB to start.
+
+**Fix.** The log keeps a file `reserve` of 1/64 of the disk, at most 8 MiB, and shrinks it when a write gets ENOSPC. Only a start may use its last eighth.
+Without it, the write waits for space. The node then behaves like one with a stalled disk: it hands over, is demoted, forwards requests, and continues by itself.
+A failed fsync still stops the node, since its pages then count as clean.
+
+**Rejected.** An exit after some time of waiting. The store of the same process would stop too, and three such restarts together defer all deletes.
+
+**Remains.** If all disks are filled while more entries are in flight than the reserve holds, the shard waits until one frees some space.
+
+**Test.** `storage/disk_filled_by_another_program_stops_node`.

@@ -1,6 +1,6 @@
 # K721: on full shared disks the log keeps 40% of each disk, and a purge does not restore writes
 
-Status: partly fixed: causes 2 and 3 remain
+Status: fixed
 
 **Found by** an independent test of the fix of K632. It is a remainder of that bug.
 
@@ -33,3 +33,20 @@ Count running puts against the reserve. Let a checkpoint hold the tail if the fl
 
 Cancelling a compaction under pressure was considered, and not built. One output object has 16 MiB, and only 19 MiB lie between `Low` and the reserve on these disks.
 The log's disk also says nothing about a store on another disk. A complete fix needs the store to keep the unflushed bytes free of compaction outputs.
+
+## Causes 2 and 3
+
+The cycle was this: garbage is swept only after a checkpoint, a checkpoint needs a flush, and the flush needs the space that the garbage holds.
+
+1. A flush or compaction that gets ENOSPC deletes its own objects at once. No command has referred to them.
+2. Under pressure, a compaction's result is proposed only after a flush has succeeded. Otherwise it is deleted too.
+3. For a minute after such a failure, plans have no merge, and relocate only the sparsest objects, about 4 MiB of live data or one object. So a purge frees shared objects with little space.
+4. The store counts running puts against its reserve.
+
+**Rejected.** A larger reserve against compactions on the store: after a purge, only a compaction frees shared objects. A sweep by the current state without a
+checkpoint: a checkpoint whose put completes late could refer to what it deletes. A budget from the free space of the log's disk: the store may be on another one.
+
+**Cost.** One small log entry for each compaction of 1 MiB or more in a shard with unflushed commits. A merge that never fits is tried once a minute, and may refuse writes for that moment.
+
+**Tests.** `a_merge_that_finds_no_space_leaves_it_to_the_flush_and_runs_later`, `a_shortage_of_space_frees_shared_objects_a_few_at_a_time`,
+`running_puts_count_as_used_space`, and the case, which is no longer racy. Only the case reaches step 2.

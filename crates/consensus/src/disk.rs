@@ -5,10 +5,13 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
+use crate::space_reserve::SpaceReserve;
 use crate::sync_record::{SyncRecord, SyncRecordFile};
 use crate::{DiskPressure, DiskSpace};
 
@@ -56,6 +59,7 @@ pub trait Disk: Send + Sync + 'static {
 const PADDING_BYTES: usize = 512 << 10;
 /// Longer appends would write most bytes twice, for few saved commits.
 const MAX_PADDED_APPEND_BYTES: usize = 64 << 10;
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct OpenSegment {
     number: u64,
@@ -65,7 +69,7 @@ struct OpenSegment {
     file_length: u64,
 }
 
-/// Segment files in a directory.
+/// Segment files in a directory. On a full disk an append waits for space, as on a stalled one.
 pub struct FileDisk(Arc<Directory>);
 
 struct Directory {
@@ -75,6 +79,8 @@ struct Directory {
     open_segment: Mutex<Option<OpenSegment>>,
     sync_record: Option<SyncRecordFile>,
     space: Mutex<Option<DiskSpace>>,
+    reserve: Option<Mutex<SpaceReserve>>,
+    has_appended: AtomicBool,
 }
 
 impl FileDisk {
@@ -95,7 +101,17 @@ impl FileDisk {
         });
         let (open_segment, sync_record) = (Mutex::new(None), sync_record.ok());
         let space = Mutex::new(DiskSpace::read_from(&handle));
-        Ok(Self(Arc::new(Directory { path, handle, open_segment, sync_record, space })))
+        let (reserve, has_appended) =
+            (SpaceReserve::open(&path).ok().map(Mutex::new), false.into());
+        Ok(Self(Arc::new(Directory {
+            path,
+            handle,
+            open_segment,
+            sync_record,
+            space,
+            reserve,
+            has_appended,
+        })))
     }
 
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
@@ -119,8 +135,10 @@ impl Directory {
         self.path.join(format!("{segment:012}.wal"))
     }
 
-    fn append_and_sync(&self, segment: u64, data: &[u8]) -> io::Result<()> {
+    /// Returns false if the disk is full. The call can then be repeated.
+    fn append_and_sync(&self, segment: u64, data: &[u8]) -> io::Result<bool> {
         let mut open_segment = self.open_segment.lock();
+        let is_start = !self.has_appended.load(Relaxed);
         if let Some(previous) = open_segment.take_if(|open| open.number != segment) {
             // Replay takes zeros before a later segment for damage.
             previous.file.set_len(previous.data_length)?;
@@ -130,11 +148,11 @@ impl Directory {
             Some(open) => open,
             empty => {
                 let mut options = File::options();
-                let file = options
-                    .create(true)
-                    .truncate(false)
-                    .write(true)
-                    .open(self.get_segment_path(segment))?;
+                options.create(true).truncate(false).write(true);
+                let create_file = || options.open(self.get_segment_path(segment));
+                let Some(file) = self.run_with_reserve(0, is_start, create_file)? else {
+                    return Ok(false);
+                };
                 self.handle.sync_all()?;
                 let length = file.metadata()?.len();
                 empty.insert(OpenSegment {
@@ -145,18 +163,55 @@ impl Directory {
                 })
             }
         };
-        open.file.write_all_at(data, open.data_length)?;
+        let write_data = || open.file.write_all_at(data, open.data_length);
+        if self.run_with_reserve(data.len() as u64, is_start, write_data)?.is_none() {
+            return Ok(false);
+        }
         open.data_length += data.len() as u64;
-        let pressure = self.space.lock().map(|it| it.compute_pressure(PADDING_BYTES as u64));
+        let space = *self.space.lock();
+        let pressure = space.map(|it| it.compute_pressure(PADDING_BYTES as u64));
         if open.data_length > open.file_length
             && data.len() <= MAX_PADDED_APPEND_BYTES
             && pressure != Some(DiskPressure::Critical)
         {
-            open.file.write_all_at(&vec![0; PADDING_BYTES], open.data_length)?;
-            open.file_length = open.data_length + PADDING_BYTES as u64;
+            match open.file.write_all_at(&vec![0; PADDING_BYTES], open.data_length) {
+                Err(error) if !is_disk_full(&error) => return Err(error),
+                _ => open.file_length = open.data_length + PADDING_BYTES as u64,
+            }
         }
-        open.file.sync_data()
+        // After a failed fsync the written pages count as clean, so that error is never retried.
+        open.file.sync_data()?;
+        self.has_appended.store(true, Relaxed);
+        if let Some((reserve, space)) = self.reserve.as_ref().zip(space) {
+            reserve.lock().refill(space);
+        }
+        Ok(true)
     }
+
+    /// Repeats `write` while the disk is full and the reserve has space. Returns `None` after that.
+    fn run_with_reserve<T>(
+        &self,
+        write_bytes: u64,
+        is_start: bool,
+        write: impl Fn() -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        loop {
+            match write() {
+                Err(error) if is_disk_full(&error) => {}
+                result => return result.map(Some),
+            }
+            let reserve = self.reserve.as_ref().zip(*self.space.lock());
+            if !reserve
+                .is_some_and(|(it, space)| it.lock().release_space(write_bytes, space, is_start))
+            {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[async_trait]
@@ -179,7 +234,18 @@ impl Disk for FileDisk {
     }
 
     async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()> {
-        self.run_blocking(move |directory| directory.append_and_sync(segment, &data)).await
+        let (data, mut has_waited) = (bytes::Bytes::from(data), false);
+        loop {
+            let data = data.clone();
+            if self.run_blocking(move |directory| directory.append_and_sync(segment, &data)).await?
+            {
+                return Ok(());
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::error!(path = %self.0.path.display(), "the disk is full; the log waits for space");
+            }
+            tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+        }
     }
 
     async fn rewrite_tail(&self, segment: u64, offset: u64, data: Vec<u8>) -> io::Result<()> {

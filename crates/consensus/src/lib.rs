@@ -42,6 +42,7 @@ mod replica;
 mod report;
 mod running;
 mod shared;
+mod space_reserve;
 mod state_machine;
 mod state_transfer;
 mod sync_record;

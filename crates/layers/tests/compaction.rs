@@ -274,3 +274,19 @@ async fn the_layers_per_read_level_off_during_a_day_of_writes() {
     let get_mean = |hours: std::ops::Range<usize>| layers_per_read[hours].iter().sum::<f64>() / 8.0;
     assert!(get_mean(16..24) <= get_mean(2..10) * 1.1, "{layers_per_read:.1?}");
 }
+
+#[tokio::test]
+async fn a_shortage_of_space_frees_shared_objects_a_few_at_a_time() {
+    const PAGE_COUNT: u32 = (3 << 20) / PAGE_BYTES as u32;
+    let mut fixture = Fixture::new(2, CacheOptions::default());
+    for lsn in 1..=8 {
+        let flushes = (0..2).map(|_| write_pages(lsn, PAGE_COUNT, 0..PAGE_COUNT));
+        fixture.flush_volumes(flushes.collect()).await;
+    }
+    let policy = CompactionPolicy { is_space_short: true, ..Default::default() };
+    assert!(plan_compaction(&fixture.volumes, &policy).is_empty());
+    fixture.volumes.pop();
+    let tasks = plan_compaction(&fixture.volumes, &policy);
+    assert_eq!(tasks.len(), 1);
+    assert!(tasks[0].get_input_bytes() < 4 << 20, "{}", tasks[0].get_input_bytes());
+}

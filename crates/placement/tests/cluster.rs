@@ -168,7 +168,17 @@ impl Fixture {
 
     async fn start(node_count: u64) -> Self {
         let mut fixture = Self::bootstrap_nodes(node_count).await;
-        fixture.wait_for_balance((1..=node_count).collect()).await;
+        // The counts can be equal by chance while the first leaders still move to the preferred nodes.
+        let has_preferred_leaders = |status: ClusterStatus| {
+            status.topology.groups.iter().all(|(id, assignment)| {
+                let leader = status.find_leader(*id).map(|(node_id, _)| node_id);
+                assignment.get_preferred_leader().is_none_or(|preferred| Some(preferred) == leader)
+            })
+        };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !has_preferred_leaders(fixture.wait_for_balance((1..=node_count).collect()).await) {
+            assert!(Instant::now() < deadline, "the preferred leaders do not lead");
+        }
         for shard_id in 0..SHARD_COUNT {
             fixture.load.spawn(fixture.registry.clone().generate_load(shard_id));
         }

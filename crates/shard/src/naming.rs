@@ -57,7 +57,12 @@ impl NameAllocator {
         let sequence = sequences.allocate_sequence();
         sequences.reserved.insert(sequence);
         let start = ObjectId { shard: self.shard, term: compose_epoch(generation, term), sequence };
-        NameReservation { term, start, sequences: self.sequences.clone() }
+        NameReservation {
+            term,
+            start,
+            sequences: self.sequences.clone(),
+            object_ids: Mutex::default(),
+        }
     }
 
     /// Returns the highest name that is below all names of open and future reservations.
@@ -76,9 +81,15 @@ pub(crate) struct NameReservation {
     pub term: u64,
     start: ObjectId,
     sequences: Arc<Mutex<Sequences>>,
+    object_ids: Mutex<Vec<ObjectId>>,
 }
 
 impl NameReservation {
+    /// Lists the names that this reservation has given out.
+    pub fn list_object_ids(&self) -> Vec<ObjectId> {
+        self.object_ids.lock().clone()
+    }
+
     /// Returns the bytes of `extents` that are in objects named since the reservation began.
     pub fn count_new_bytes(&self, extents: impl Iterator<Item = Extent>) -> u64 {
         extents.filter(|extent| extent.object > self.start).map(|extent| extent.length).sum()
@@ -87,7 +98,10 @@ impl NameReservation {
 
 impl ObjectNamer for NameReservation {
     fn allocate_object_id(&self) -> ObjectId {
-        ObjectId { sequence: self.sequences.lock().allocate_sequence(), ..self.start }
+        let object_id =
+            ObjectId { sequence: self.sequences.lock().allocate_sequence(), ..self.start };
+        self.object_ids.lock().push(object_id);
+        object_id
     }
 }
 

@@ -25,6 +25,7 @@ struct Faults {
     max_delay: Duration,
     /// Puts of names with this prefix fail without effect.
     refused_prefix: Option<&'static str>,
+    layer_capacity_bytes: Option<u64>,
     rng: StdRng,
 }
 
@@ -40,8 +41,13 @@ impl FaultyStore {
     /// Creates an empty store, which has no faults until [`Self::set_faults`].
     pub fn new(seed: u64) -> Self {
         let rng = StdRng::seed_from_u64(seed);
-        let faults =
-            Faults { error_probability: 0.0, max_delay: Duration::ZERO, refused_prefix: None, rng };
+        let faults = Faults {
+            error_probability: 0.0,
+            max_delay: Duration::ZERO,
+            refused_prefix: None,
+            layer_capacity_bytes: None,
+            rng,
+        };
         Self { objects: Arc::default(), faults: Arc::new(Mutex::new(faults)) }
     }
 
@@ -54,6 +60,12 @@ impl FaultyStore {
     /// Refuses the puts of all names with `prefix`, as a full disk does.
     pub fn set_refused_prefix(&self, prefix: Option<&'static str>) {
         self.faults.lock().refused_prefix = prefix;
+    }
+
+    /// Fails the put of a layer that exceeds `byte_count` in total. The first such layer is still
+    /// stored, as on one of three stores.
+    pub fn set_layer_capacity(&self, byte_count: Option<u64>) {
+        self.faults.lock().layer_capacity_bytes = byte_count;
     }
 
     /// Returns whether some layer object contains `bytes`.
@@ -139,6 +151,18 @@ impl ObjectStore for FaultyStore {
         assert_eq!(options.mode, PutMode::Create, "the put of {path} could overwrite an object");
         if self.faults.lock().refused_prefix.is_some_and(|it| path.as_ref().starts_with(it)) {
             return Err(object_store::Error::Generic { store: "test", source: "full".into() });
+        }
+        let capacity_bytes = self.faults.lock().layer_capacity_bytes;
+        if let Some(capacity_bytes) =
+            capacity_bytes.filter(|_| path.prefix_matches(&"layers".into()))
+            && let used_bytes = self.count_layer_bytes().await
+            && used_bytes + data.content_length() as u64 > capacity_bytes
+        {
+            if used_bytes < capacity_bytes {
+                self.objects.put_opts(path, data, options).await?;
+            }
+            let source = "No space left on device".into();
+            return Err(object_store::Error::Generic { store: "test", source });
         }
         let (objects, path) = (self.objects.clone(), path.clone());
         let create_object = async move {

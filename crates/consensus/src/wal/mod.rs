@@ -6,6 +6,7 @@
 //! - After a failed write or fsync, nothing is ever reported as durable again.
 //! - A segment's first frame repeats the hard state of every group, so an older segment is needed
 //!   only for its live entries.
+//! - A segment with dropped entries is deleted after a few [`ERASURE_INTERVAL`]s, even in an idle log.
 //! - Opening copies the live state to a new segment, which drops a torn tail and makes durable
 //!   whatever a crashed process left in the page cache. If the disk lacks the space for that copy,
 //!   opening rewrites the last frame in place, and keeps the segments.
@@ -32,6 +33,10 @@ use crate::{Disk, DiskPressure, DiskSpace, GroupId, NodeId, SyncRecord, SyncStat
 
 /// On a nearly full disk, a segment starts early if that frees this fraction of `segment_bytes`.
 const MIN_RECLAIMED_DIVISOR: u64 = 32;
+/// While a segment holds dropped entries, which may be those of a purged volume, segments start this often.
+const ERASURE_INTERVAL: Duration = Duration::from_secs(20);
+/// Such a segment takes a copy of each group with at most this many bytes, as an idle one has.
+const MAX_IDLE_GROUP_BYTES: usize = 16 << 10;
 
 /// How far the log is durable. Writes are numbered from 1.
 #[derive(Default)]
@@ -69,6 +74,10 @@ struct State {
     /// The size of the current segment, queued frames included.
     offset: u64,
     rotation_offset: u64,
+    /// When the current segment started.
+    rotation_time: Instant,
+    /// No later segment holds an entry that its group has dropped.
+    last_garbage_segment: Option<u64>,
     /// The size of each needed segment before the current one.
     segment_sizes: BTreeMap<u64, u64>,
     /// The size of the current segment's first frame, without the copied entries.
@@ -105,6 +114,9 @@ impl State {
         format::encode_item(&item, &mut frame.data);
         self.offset = frame.offset + frame.data.len() as u64;
         if let Item::Record(group_id, record) = item {
+            if let Record::Purge(_) | Record::TruncateFrom(_) = record {
+                self.last_garbage_segment = Some(self.segment);
+            }
             self.groups.entry(group_id).or_default().apply_record(record, self.segment);
         }
     }
@@ -171,6 +183,24 @@ impl State {
         }
     }
 
+    /// Starts a segment if that is due for the deletion of dropped entries. The entries of a busy
+    /// group leave the old segments with its next checkpoint, which saves their copy.
+    fn erase_dropped_entries(&mut self) {
+        if self.last_garbage_segment < Some(self.first_segment)
+            || self.rotation_time.elapsed() < ERASURE_INTERVAL
+        {
+            return;
+        }
+        let mut copied_groups = match self.disk_pressure {
+            DiskPressure::None => self.select_groups_to_copy(),
+            _ => Vec::new(),
+        };
+        let idle_groups =
+            self.groups.iter().filter(|it| it.1.get_entry_bytes() <= MAX_IDLE_GROUP_BYTES);
+        copied_groups.extend(idle_groups.map(|(group_id, _)| *group_id));
+        self.start_segment(&copied_groups);
+    }
+
     /// Starts the next segment, with a copy of the entries of `copied_groups`.
     fn start_segment(&mut self, copied_groups: &[GroupId]) {
         let first_segment = self.find_first_segment(copied_groups);
@@ -204,6 +234,7 @@ impl State {
         self.get_open_frame().obsolete_segments = obsolete_segments;
         self.first_segment = first_segment;
         self.rotation_offset = self.offset + self.segment_bytes;
+        self.rotation_time = Instant::now();
     }
 }
 
@@ -245,6 +276,8 @@ impl Wal {
             segment: last_segment,
             offset: segment_sizes.get(&last_segment).copied().unwrap_or(0),
             rotation_offset: 0,
+            rotation_time: Instant::now(),
+            last_garbage_segment: Some(last_segment),
             segment_sizes,
             hard_state_bytes: 0,
             disk_pressure: DiskPressure::None,
@@ -378,6 +411,7 @@ impl Wal {
         if let Some(space) = self.disk.get_space() {
             state.handle_space(space);
         }
+        state.erase_dropped_entries();
         drop(state);
         self.sync_state.send_modify(|state| {
             assert!(state.synced_sequence <= sequence, "frames become durable in order");

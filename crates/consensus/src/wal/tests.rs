@@ -196,6 +196,35 @@ async fn live_entries_count_twice_towards_low_space() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn dropped_entries_leave_the_disk_of_an_idle_log() {
+    // The entry of the other group is copied at once, or keeps the segment for a while.
+    for (other_bytes, expected_seconds) in [(10, 22), (100_000, 104)] {
+        let disk = MemoryDisk::new(0);
+        let wal = Arc::new(Wal::open(1, disk.open_handle(), 1 << 20).await.unwrap());
+        let writer = wal.clone();
+        tokio::spawn(async move { writer.run_writer().await });
+        wal.write_records(1, [build_append(0, other_bytes)]);
+        wal.write_records(0, [build_append(0, 77), Record::Purge(LogId::new(1, 0))]);
+        let has_entry =
+            || disk.get_image().values().flat_map(|it| it.windows(77)).any(|it| it == [77; 77]);
+        let run_idle_syncs = async |seconds| {
+            for _ in 0..seconds / 2 {
+                wal.request_sync();
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+        };
+        run_idle_syncs(2).await;
+        assert!(has_entry());
+        run_idle_syncs(expected_seconds).await;
+        assert!(!has_entry(), "{other_bytes} bytes");
+        let segments = Vec::from_iter(disk.get_image().into_keys());
+        run_idle_syncs(100).await;
+        assert!(disk.get_image().into_keys().eq(segments));
+        assert_eq!(read_image(disk.get_image()).await, read_content(&wal));
+    }
+}
+
 #[tokio::test]
 async fn missing_segment_is_detected() {
     let disk = MemoryDisk::new(0);
@@ -263,7 +292,7 @@ async fn files_survive_reopening_and_are_locked() {
         // An obsolete segment may be deleted meanwhile.
         _ = std::fs::copy(entry.path(), copy.join(entry.file_name()));
     }
-    assert!(std::fs::read_dir(&copy).unwrap().count() > 1);
+    assert!(FileDisk::open(&copy).unwrap().list_segments().await.unwrap().len() > 1);
     for disk in [disk, Arc::new(FileDisk::open(copy).unwrap())] {
         assert_eq!(Some(&read_content(&*open_wal(disk).await)), history.last());
     }

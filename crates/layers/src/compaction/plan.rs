@@ -16,6 +16,9 @@ use super::{CompactionTask, Retention, TaskAction, sharing::SharedExtents};
 use crate::manifest::LayerSource;
 use crate::{Layer, Manifest, ObjectId};
 
+/// While space is short, no further object is added to a relocation of this many bytes.
+const MAX_SHORT_SPACE_RELOCATION_BYTES: u64 = 4 << 20;
+
 /// When to compact.
 #[derive(Debug, Clone)]
 pub struct CompactionPolicy {
@@ -48,6 +51,8 @@ pub struct CompactionPolicy {
     pub max_plan_bytes: u64,
     /// Every partly unreferenced object up to this name is relocated, whatever that gains.
     pub purge_watermark: Option<ObjectId>,
+    /// Selects no merge, and empties only the few sparsest objects. Such a plan frees more than it writes.
+    pub is_space_short: bool,
 }
 
 impl Default for CompactionPolicy {
@@ -66,6 +71,7 @@ impl Default for CompactionPolicy {
             min_garbage_bytes: 32 << 10,
             max_plan_bytes: 256 << 20,
             purge_watermark: None,
+            is_space_short: false,
         }
     }
 }
@@ -113,7 +119,7 @@ pub fn plan_compaction_during<K: Clone>(
             })
             .flatten();
         let merge = garbage_merge.or_else(|| select_tier_merge(mergeable_layers, policy));
-        let action = match merge {
+        let action = match merge.filter(|_| !policy.is_space_short) {
             Some(range) => Some(TaskAction::Merge {
                 layers: mergeable_layers[range].to_vec(),
                 retention: volume.retention.clone(),
@@ -330,9 +336,9 @@ fn select_sparse_objects<K>(
     let live_bytes: u64 = objects.values().map(|(live, _)| live).sum();
     let mut sparse: Vec<_> = (objects.into_iter())
         .filter(|(_, (live, length))| live < length)
-        .map(|(object, (live, length))| (object, live as f64 / length as f64, length - live))
+        .map(|(object, (live, length))| (object, live as f64 / length as f64, length - live, live))
         .collect();
-    let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead)| dead).sum();
+    let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead, _)| dead).sum();
     // Unreferenced bytes may use the space that garbage inside layers leaves. Garbage above its
     // own limit is about to be merged, and relocating it first would copy it twice.
     let estimate_volume_garbage = |volume: &VolumeState<K>| {
@@ -347,10 +353,14 @@ fn select_sparse_objects<K>(
     let limit = (total_limit - live_bytes as f64) as u64;
     let limit = if policy.force { 0 } else { limit.max(policy.min_garbage_bytes) };
     sparse.sort_by(|left, right| left.1.total_cmp(&right.1));
-    let mut selected = BTreeSet::new();
-    for (object, _, dead) in sparse {
+    let (mut selected, mut selected_bytes) = (BTreeSet::new(), 0);
+    for (object, _, dead, live) in sparse {
+        if policy.is_space_short && selected_bytes >= MAX_SHORT_SPACE_RELOCATION_BYTES {
+            break;
+        }
         if dead_bytes > limit || Some(object) <= policy.purge_watermark {
             dead_bytes -= dead;
+            selected_bytes += live;
             selected.insert(object);
         }
     }

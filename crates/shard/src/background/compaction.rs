@@ -117,8 +117,10 @@ impl Shard {
                 || release_tracker.is_due(release_delay, delay * 2, now))
                 && !self.config.compaction_pause_file.as_ref().is_some_and(|file| file.exists())
             {
+                let was_space_short = self.is_space_short();
                 let result = self.run_plan(&policy, Some(&mut long_tasks)).await;
-                if self.finish_step("compaction", result).await == Some(false) {
+                // The merges that a shortage of space has postponed stay due.
+                if self.finish_step("compaction", result).await == Some(false) && !was_space_short {
                     tracker.clear_pending();
                     release_tracker.clear_pending();
                 }
@@ -143,7 +145,11 @@ impl Shard {
         let volumes: Vec<_> =
             self.lock_state().iter_volumes().map(|v| describe_volume(v)).collect();
         let purge_watermark = self.lock_state().header.purge_watermark;
-        let policy = &CompactionPolicy { purge_watermark, ..policy.clone() };
+        let policy = &CompactionPolicy {
+            purge_watermark,
+            is_space_short: self.is_space_short(),
+            ..policy.clone()
+        };
         state.failed_tasks.lock().retain(|_, (_, retry_time)| *retry_time > Instant::now());
         let failed_tasks = state.failed_tasks.lock().clone();
         let get_busy_lsn = |volume_id: &VolumeId| {
@@ -238,9 +244,18 @@ impl Shard {
                 unfinished.into_iter().map(|(volume_id, lsn)| (volume_id, (lsn, retry_time)));
             self.background.compaction.failed_tasks.lock().extend(failed);
         }
-        let replacements = result?;
-        let outputs = replacements.iter().map(|(_, replacement)| replacement.get_output());
+        let outputs = result.iter().flatten().map(|(_, replacement)| replacement.get_output());
         let compacted_bytes = names.count_new_bytes(outputs.flat_map(|layer| layer.iter_extents()));
+        let result = match result {
+            Ok(replacements) => {
+                self.secure_flush(names.term, compacted_bytes).await.and(Ok(replacements))
+            }
+            Err(error) => Err(error.into()),
+        };
+        if let Err(error) = &result {
+            self.abandon_compaction(&names, error).await;
+        }
+        let replacements = result?;
         let operations = (replacements.into_iter()).map(|(volume_id, replacement)| {
             (volume_id, VolumeOperation::Compact(replacement.into()))
         });

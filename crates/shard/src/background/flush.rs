@@ -200,7 +200,11 @@ impl Shard {
             return Ok(());
         }
         let names = self.reserve_names().await?;
-        let (selections, layers) = self.write_selections(selections, &names).await?;
+        let result = self.write_selections(selections, &names).await;
+        if let Err(error) = &result {
+            self.abandon_objects(&names, error).await;
+        }
+        let (selections, layers) = result?;
 
         let flushed_bytes =
             names.count_new_bytes(layers.iter().flatten().flat_map(Layer::iter_extents));

@@ -9,6 +9,7 @@ mod budget;
 mod checkpoints;
 mod compaction;
 mod flush;
+mod full_storage;
 mod outage;
 mod pinning;
 mod schedule;
@@ -76,6 +77,7 @@ pub(crate) struct Background {
     damaged_volumes: Mutex<BTreeMap<VolumeId, String>>,
     audit: watch::Sender<audit::AuditState>,
     compaction: compaction::CompactionState,
+    full_storage: full_storage::FullStorageState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
     retained_objects: Mutex<Arc<sweep::RetainedObjects>>,

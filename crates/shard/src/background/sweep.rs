@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A put of a crashed leader, or one that has failed, may still create its object for a while.
-const LATE_PUT_DELAY: Duration = Duration::from_secs(5);
+pub(super) const LATE_PUT_DELAY: Duration = Duration::from_secs(5);
 /// A sweep lists the owners, the checkpoints and the layers. Deletes are not billed.
 const SWEEP_REQUEST_COUNT: u32 = 3;
 /// A sweep of this much garbage needs no budget.
@@ -202,6 +202,16 @@ impl Shard {
             CheckpointSummary::new(id, &checkpoint)?
         };
         self.sweep_layers(&summary, &*self.prepare_deletes().await?).await
+    }
+
+    /// Deletes `object_ids`, which no state of the shard has ever referred to.
+    pub(super) async fn delete_unreferenced_layers(
+        &self,
+        object_ids: BTreeSet<ObjectId>,
+    ) -> Result<()> {
+        let garbage = &object_ids - &self.prepare_deletes().await?.layers;
+        self.layer_store.evict_objects(|object| garbage.contains(&object));
+        self.delete_objects(garbage.into_iter().map(ObjectId::to_path).collect()).await
     }
 
     /// Confirms that the cluster owns the storage, and returns the objects that must not be deleted.

@@ -64,3 +64,23 @@ async fn a_failed_checkpoint_does_not_postpone_that_of_the_next_leader() {
     sleep_seconds(3).await;
     assert!(cluster.replicas.values().any(|it| it.get_statistics().checkpoint_count > 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_finds_no_space_leaves_it_to_the_flush_and_runs_later() {
+    let mut cluster = TestShard::start(ShardConfig { flush_bytes: 1, ..Default::default() }).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    // The merge after the eighth flush needs space for 800 pages.
+    cluster.store.set_layer_capacity(Some(700 * PAGE_BYTES as u64));
+    for end in (50..=600).step_by(50) {
+        model.commit_pages(&shard, end, end - 50..end).await;
+        sleep_seconds(1).await;
+    }
+    sleep_seconds(10).await;
+    let statistics = shard.get_statistics();
+    assert_eq!((statistics.unflushed_bytes, statistics.layer_count), (0, 12));
+    cluster.store.set_layer_capacity(None);
+    sleep_seconds(70).await;
+    assert!(shard.get_statistics().layer_count < 8);
+    model.verify_snapshot(&cluster.restart_all_nodes().await, 12).await.unwrap();
+}
