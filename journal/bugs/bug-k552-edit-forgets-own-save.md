@@ -9,7 +9,10 @@ An independent test of the npm package found it, with one replica that a service
 **Fix.** After a committed write, the edit replaces its tokens by their successor. It does not while a later write of the edit is running, since that may be refused.
 A higher limit was rejected, because it only moves the failure.
 
-**Remains.** The limit still applies to an edit whose latest save was queued, and to tokens that an application passes itself.
+A queued save may still be refused, so the edit keeps its successor beside the tokens. If the next save conflicts with those, it runs once more on the successor.
+That is safe whatever has become of the queued save, since the successor holds only what the edit has read and written.
+
+**Limits.** The limit still applies to tokens that an application passes itself, and to a queued save that lacked the pages for its successor.
 
 **Cost.** One more local call for each save.
 

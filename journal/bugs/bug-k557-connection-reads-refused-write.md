@@ -10,8 +10,11 @@ Status: fixed
 
 **Fix.** A connection's view ends before the first write whose outcome a call awaits. It waits for that outcome only if an accepted write follows. A write transaction waits for those outcomes while it holds the writer lock, so that later writes cannot starve it. The data version of a connection changes when such a write is decided. Otherwise a `strict` write would skip the check of reads that lacked it.
 
+The reads of Drizzle and Kysely use the same view, unless they go through an edit, whose tokens must include its own running save. So does a connection of the extension
+while another holds the write lock.
+
 **Rejected.** Waiting in every read adds a round trip to reads beside a writer. Letting write transactions build on the write in flight leaks it through their reads, row counts and constraint errors.
 
-**Cost.** The write transactions of connections that share a replica no longer overlap: at most one commits in each round trip. Background writes, and reads through the `Replica` itself, are not isolated.
+**Cost.** The write transactions of connections that share a replica no longer overlap: at most one commits in each round trip. In Node.js, an ORM's read beside a write in flight runs on a thread. Background writes, and reads through the `Replica` itself, are not isolated: a screen shows its own write at once.
 
-**Test.** `python/connection_reads_refused_write_of_another`.
+**Test.** `python/connection_reads_refused_write_of_another`, `browser/k557_orm_reads_refused_write` and `extension/k557_connection_reads_awaited_commit`.

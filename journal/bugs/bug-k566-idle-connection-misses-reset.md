@@ -15,10 +15,13 @@ syncs and asks the servers whether its snapshot is an ancestor of the head. A re
 passes. `rollback`, `commit` and the setters of options no longer open the replica, so a connection pool's rollback cannot
 consume the error.
 
+Connections that share an open replica had the same fault: the first one received the error, and the next sync reset the replica for all. The entry now counts the
+lost histories of all its openings. A connection whose count is behind fails once, outside a transaction.
+
 **Rejected.** Giving the remembered snapshot to the slot's own sync: a failure would reset a valid slot and its outbox.
 Fetching that snapshot: it has usually expired.
 
 **Cost.** A replica whose slot has changed takes up to three round trips when it opens again: the sync, the check and the
 release of the check's lease.
 
-**Test.** `python/idle_connection_misses_volume_reset`, and `closed_replica_reports_a_lost_history_once`.
+**Test.** `python/idle_connection_misses_volume_reset`, `python/k566_each_connection_reports_reset`, and `closed_replica_reports_a_lost_history_once`.

@@ -1,6 +1,6 @@
 # K665: `last_insert_rowid()` is 0 in the JavaScript call after an insert, and that 0 is committed
 
-Status: fixed in JavaScript
+Status: fixed
 
 **Found by.** An independent test of the Node.js package, at release 0.4.0.
 
@@ -13,9 +13,9 @@ A connection and the extension keep them, and refuse a script for which they are
 **Cause.** `Dispatcher::run_request` in `crates/api/src/calls.rs` builds new settings for each call, with counters of 0. Python's
 `Replica.execute` commits 0 too, and by reading so do Rust and the mobile bindings.
 
-**Fix.** Concurrent calls share a handle, so no earlier value is the right one. A JavaScript call that reads `last_insert_rowid()` or `changes()` before its own
+**Fix.** Concurrent calls share a handle, so no earlier value is the right one. A call that reads `last_insert_rowid()` or `changes()` before its own
 first write gets `Unsupported`. So does a transaction that reads `last_insert_rowid()` before its first insert.
 
-**Remains.** `Replica.execute` in Rust, Python and the mobile bindings still starts from 0.
+The client makes that check for every handle whose counters nobody has set, so it also holds in Rust, Python, the mobile bindings and the command line.
 
-**Case.** `browser/last_insert_rowid_of_earlier_call_is_zero`.
+**Tests.** `browser/last_insert_rowid_of_earlier_call_is_zero`, and `counters_of_an_earlier_call_are_refused`.

@@ -1,6 +1,6 @@
 # K765: in an outage, a resident read waits for another connection's commit
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of K557. It is a regression against release 0.4.0.
 
@@ -9,8 +9,8 @@ Status: open
 
 **Promise.** Reads of resident pages need no network. K557 says that a read waits only if an accepted write follows.
 
-**Cause.** `is_unaccepted` in `crates/client/src/sql/isolation.rs` also requires that a call claims the later entry. So a write that is merely queued counts as accepted.
+**Cause.** `is_unaccepted` in `crates/client/src/sql/isolation.rs` also required that a call claims the later entry. So a write that is merely queued counted as accepted.
 
-**Proposed fix.** Wait only if an accepted write, or one of this connection, follows. Otherwise end the view before the awaited write.
+**Fix.** Another connection's timed-out write is hidden too (K764). A read waits only if an accepted write, or one of its own connection, follows the awaited one.
 
 **Case.** `python/k765_resident_read_waits_for_other_commit`.

@@ -3,12 +3,16 @@
 import { ON_READ_TOKENS, REBASE_READ_TOKENS, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkString, listReadTokens } from "./options.js";
 
+const isTokenConflict = (error) => error.conflict?.kind === "ReadTokenChanged" && !error.mayBeApplied;
+
 export class Edit {
   #replica;
   #readTokens;
   /** Whether its initial tokens may come from a replica with a newer snapshot. */
   #mayBeBehind;
   #startedWriteCount = 0;
+  /** After a queued write: the `successor` of its first `tokenCount` tokens. That write may still be refused. */
+  #queuedWrite;
 
   constructor(replica, readTokens) {
     for (const token of readTokens) checkString("basedOn", token);
@@ -26,18 +30,13 @@ export class Edit {
   }
 
   async execute(sql, parameters, options = {}) {
-    const runWrite = async () => {
-      const write = this.#startWrite(options);
-      const result = await this.#replica.execute(sql, parameters, write.options);
-      await this.#finishWrite(write, result);
-      return this.#recordRead(result);
-    };
+    const runWrite = () => this.#runScript("execute", sql, parameters, options);
     const mayRunAgain = this.#mayBeBehind && !options.retry && !options.transactionId;
     try {
       return await runWrite();
     } catch (error) {
       // Only a sync decides whether the tokens or the replica are out of date.
-      if (!mayRunAgain || error.conflict?.kind !== "ReadTokenChanged" || error.mayBeApplied) throw error;
+      if (!mayRunAgain || !isTokenConflict(error)) throw error;
       await this.#replica[SYNC_WITHOUT_REPORT]().catch(() => Promise.reject(error));
       this.#mayBeBehind = false;
       return runWrite();
@@ -45,16 +44,41 @@ export class Edit {
   }
 
   async queue(sql, parameters, options = {}) {
-    return this.#recordRead(await this.#replica.queue(sql, parameters, this.#startWrite(options).options));
+    return this.#runScript("queue", sql, parameters, options);
   }
 
   async transaction(callback, options = {}) {
-    const write = this.#startWrite(options);
-    let lastAttempt = { result: undefined };
-    const onReadTokens = (tokens) => this.#readTokens.push(...tokens);
-    const value = await this.#replica.transaction((attempt) => callback((lastAttempt = attempt)), { ...write.options, [ON_READ_TOKENS]: onReadTokens });
-    await this.#finishWrite(write, lastAttempt.result);
-    return value;
+    return this.#runWrite(options, async (write) => {
+      let lastAttempt = { result: undefined };
+      const onReadTokens = (tokens) => this.#readTokens.push(...tokens);
+      const value = await this.#replica.transaction((attempt) => callback((lastAttempt = attempt)), { ...write.options, [ON_READ_TOKENS]: onReadTokens });
+      await this.#finishWrite(write, lastAttempt.result);
+      return value;
+    });
+  }
+
+  #runScript(method, sql, parameters, options) {
+    return this.#runWrite(options, async (write) => {
+      const result = await this.#replica[method](sql, parameters, write.options);
+      await this.#finishWrite(write, result);
+      return this.#recordRead(result);
+    });
+  }
+
+  /** After a conflict that the edit's own queued write may explain, it runs again on the results that this write has left. */
+  async #runWrite(options, runAttempt) {
+    try {
+      return await runAttempt(this.#startWrite(options));
+    } catch (error) {
+      if (!this.#queuedWrite || !isTokenConflict(error)) throw error;
+      this.#replaceTokens(this.#queuedWrite);
+      return runAttempt(this.#startWrite(options));
+    }
+  }
+
+  #replaceTokens({ tokenCount, successor }) {
+    this.#readTokens.splice(0, tokenCount, successor);
+    this.#queuedWrite = undefined;
   }
 
   /** A repeated query keeps its earlier token too, since the user may have seen only that result. */
@@ -70,9 +94,11 @@ export class Edit {
 
   /** Replaces the tokens of a committed write by their successor, which the replica keeps only for its latest writes. */
   async #finishWrite({ number, readTokens }, result) {
-    if (result?.status !== "committed" || readTokens.length === 0) return;
+    if (!["committed", "queued"].includes(result?.status) || readTokens.length === 0) return;
     const successor = await this.#replica[REBASE_READ_TOKENS](readTokens).catch(() => undefined);
     // The successor would include a later write, which may still be refused.
-    if (successor && number === this.#startedWriteCount) this.#readTokens.splice(0, readTokens.length, successor);
+    if (!successor || number !== this.#startedWriteCount) return;
+    this.#queuedWrite = { tokenCount: readTokens.length, successor };
+    if (result.status === "committed") this.#replaceTokens(this.#queuedWrite);
   }
 }

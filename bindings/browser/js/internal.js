@@ -7,6 +7,8 @@ export const SYNC_WITHOUT_REPORT = Symbol.for("lazypage.SYNC_WITHOUT_REPORT");
 export const REBASE_READ_TOKENS = Symbol.for("lazypage.REBASE_READ_TOKENS");
 /** An option of `execute`. Neither a refusal nor `retry` counts as a sync, so later writes are still checked against the last read. */
 export const HIDE_RETRY = Symbol.for("lazypage.HIDE_RETRY");
+/** An option of `query`. The read leaves out a write whose outcome a call awaits. */
+export const ISOLATE = Symbol.for("lazypage.ISOLATE");
 /** An option of `transaction`. This function receives the read tokens of the transaction's queries when it ends. */
 export const ON_READ_TOKENS = Symbol.for("lazypage.ON_READ_TOKENS");
 /** An option of `transaction`. It syncs under a reservation, which delays the volume's other writers until the commit. */

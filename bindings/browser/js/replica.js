@@ -4,7 +4,7 @@ import { Edit } from "./edit.js";
 import { encodeJson } from "./encoding.js";
 import { startFollowing } from "./following.js";
 import { applyMigrations, parseMigrations } from "./drizzle-migrations.js";
-import { HIDE_RETRY, ON_READ_TOKENS, REBASE_READ_TOKENS, RESERVE, SYNC_WITHOUT_REPORT } from "./internal.js";
+import { HIDE_RETRY, ISOLATE, ON_READ_TOKENS, REBASE_READ_TOKENS, RESERVE, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkDefinedValues, checkFunction, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
 import { runTransaction } from "./transaction.js";
 
@@ -133,10 +133,10 @@ class Replica extends EventTarget {
   async query(sql, parameters = [], options = {}) {
     checkOptions(options, ["confirmedOnly", "readToken"]);
     const source = createSource(sql, parameters);
-    const [confirmedOnly, needsReadToken] = [options.confirmedOnly ?? false, options.readToken !== false];
-    const inlineResult = this.#channel.tryQuery?.(sql, parameters, confirmedOnly, needsReadToken);
+    const [confirmedOnly, needsReadToken, isIsolated] = [options.confirmedOnly ?? false, options.readToken !== false, Boolean(options[ISOLATE])];
+    const inlineResult = this.#channel.tryQuery?.(sql, parameters, confirmedOnly, needsReadToken, isIsolated);
     if (inlineResult) return inlineResult;
-    const result = await this.#call({ method: "query", source, confirmedOnly }, "read");
+    const result = await this.#call({ method: "query", source, confirmedOnly, isIsolated }, "read");
     return needsReadToken ? result : { ...result, readToken: null };
   }
 

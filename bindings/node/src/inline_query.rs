@@ -85,6 +85,7 @@ impl JsValuesTupleIntoVec for ResultArguments {
 impl NativeVolume {
     /// Returns the result of `create_result`, or null. `parameters` are positional unless they have `names`.
     #[napi(catch_unwind)]
+    #[allow(clippy::too_many_arguments, reason = "an object would take longer to convert")]
     pub fn try_query<'env>(
         &self,
         sql: String,
@@ -92,6 +93,7 @@ impl NativeVolume {
         names: Option<Vec<String>>,
         confirmed_only: bool,
         needs_read_token: bool,
+        is_isolated: bool,
         create_result: Function<'env, ResultArguments, Unknown<'env>>,
     ) -> napi::Result<Option<Unknown<'env>>> {
         let run_query = || {
@@ -101,7 +103,9 @@ impl NativeVolume {
             script.parameters = names.into_iter().flatten().zip(values).collect();
             let volume = self.0.get_volume().ok()?;
             let replica = &volume.get_replica().ok()?.handle;
-            let result = replica.try_query_script(
+            let mut settings = replica.get_settings().clone();
+            settings.set_isolated(is_isolated);
+            let result = replica.with_settings(settings).try_query_script(
                 &script,
                 ReadOptions { confirmed_only },
                 needs_read_token,

@@ -130,6 +130,8 @@ pub struct HandleSettings {
     user_version: Option<i32>,
     #[serde(default)]
     is_local_only: bool,
+    #[serde(default)]
+    is_isolated: bool,
 }
 
 impl HandleSettings {
@@ -143,6 +145,7 @@ impl HandleSettings {
         }
         settings.set_user_version(self.user_version);
         settings.set_local_only(self.is_local_only);
+        settings.set_isolated(self.is_isolated);
         Ok(settings)
     }
 }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lazypage_client::{
-    PendingWrite, ReadToken, Replica, Rows, Script, TransactionRunner, UnknownCounters,
-    WriteOptions, WriteTransaction, is_read_only_script, json,
+    PendingWrite, ReadToken, Replica, Rows, Script, TransactionRunner, WriteOptions,
+    WriteTransaction, is_read_only_script, json,
 };
 use lazypage_core::{Error, ErrorKind, Result, error};
 use parking_lot::Mutex;
@@ -34,8 +34,6 @@ fn run_script(
     needs_read_token: bool,
 ) -> Result<Json> {
     let (mut rows, is_read_only) = (Rows::default(), is_read_only_script(script));
-    let is_rowid_unknown = attempt.get_last_insert_rowid() == 0;
-    UnknownCounters { is_rowid_unknown, ..Default::default() }.check_script(script)?;
     // After the statements, a failure here would hide that they have run.
     let read_token =
         needs_read_token.then(|| attempt.create_initial_read_token(script)).transpose()?;

@@ -15,6 +15,8 @@ mod runner;
 mod single_write;
 mod syntax;
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 pub use counters::UnknownCounters;
 use lazypage_core::{
     ErrorKind, Result, bail, error,
@@ -158,10 +160,11 @@ enum Phase {
 
 impl Connection {
     /// Creates a connection with the settings of `replica`. Many may share one replica. None of them
-    /// reads a write whose `commit` still awaits its outcome.
+    /// reads another's write whose `commit` still awaits its outcome, or has timed out.
     pub fn new(replica: Replica, options: ConnectionOptions) -> Self {
+        static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
         let mut settings = replica.get_settings().clone();
-        settings.is_isolated = true;
+        settings.set_connection_id(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         Self {
             replica: replica.with_settings(settings),
             options,
@@ -198,7 +201,7 @@ impl Connection {
     ) -> Result<T> {
         let mut settings = self.replica.get_settings().clone();
         let output = update(&mut settings)?;
-        settings.is_isolated = true;
+        settings.set_connection_id(self.replica.get_settings().connection_id);
         if let Phase::Writing(transaction) = &mut self.transaction.phase {
             transaction.set_settings(settings.clone())?;
         }

@@ -34,8 +34,8 @@ impl Replica {
     pub fn get_data_version(&self) -> u128 {
         let shared = self.engine.lock_current();
         let version = DataVersion::read(&shared.state);
-        let awaited = shared.state.find_awaited_entry(|_| true);
-        let hidden_sequence = awaited.filter(|_| self.settings.is_isolated).map(|it| it.sequence);
+        let hidden_sequence =
+            self.find_blocking_sequence(&shared).or(self.find_hidden_suffix(&shared));
         drop(shared);
         // A read waits for the snapshot that follows an inexact commit.
         let text =

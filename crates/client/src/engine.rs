@@ -71,6 +71,8 @@ pub(crate) struct Shared {
     pub seen_view: Option<crate::sql::SeenView>,
     /// The latest writes with [`WriteOptions::hides_retry`](crate::WriteOptions::hides_retry).
     pub hidden_attempt_ids: RecentIds<TransactionId, 256>,
+    /// The queued writes that a call has sent and waited for, each with the id of its connection.
+    pub online_writers: HashMap<TransactionId, u64>,
     /// When the last successful sync with a report was requested.
     pub last_sync_start: Option<Timestamp>,
     #[cfg(feature = "sql")]
@@ -126,6 +128,7 @@ impl Engine {
             #[cfg(feature = "sql")]
             seen_view: None,
             hidden_attempt_ids: RecentIds::default(),
+            online_writers: HashMap::new(),
             last_sync_start: None,
             #[cfg(feature = "sql")]
             live: Default::default(),
@@ -266,7 +269,10 @@ impl Engine {
             self.save_connection_hints();
         }
         drop(self.lock_current());
-        self.update(|shared| shared.set_offline(is_offline));
+        self.update(|shared| {
+            shared.set_offline(is_offline);
+            shared.online_writers.retain(|_, _| !is_offline);
+        });
     }
 }
 

@@ -57,7 +57,11 @@ impl Replica {
         let start_statistics = self.engine.get_statistics();
         self.engine.ensure_snapshot(&[])?;
         self.engine.prepare_strict_base()?;
-        let view = self.engine.open_page_view()?;
+        #[cfg(feature = "sql")]
+        let max_sequence = self.find_last_visible_sequence()?;
+        #[cfg(not(feature = "sql"))]
+        let max_sequence = u64::MAX;
+        let view = self.engine.open_page_view(max_sequence)?;
         let changes = view.create_changes();
         let reader = PageReader::new(self.engine.clone(), view, true);
         Ok(PageTransaction {

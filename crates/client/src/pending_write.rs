@@ -42,6 +42,8 @@ pub(crate) struct Submission {
     pub is_background: bool,
     /// See [`WriteOptions::hides_retry`].
     pub hides_retry: bool,
+    /// The connection that has made the write, or 0.
+    pub connection_id: u64,
     /// The snapshot of the view that the write ran on, if it did.
     pub base_lsn: Option<Lsn>,
     /// The history that the write was made on, if the replica had one.
@@ -153,9 +155,14 @@ impl Engine {
                     shared.record_offline_write();
                 }
             })?;
-            if !submission.is_online {
-                shared.record_offline_write();
+            let mut writers = std::mem::take(&mut shared.online_writers);
+            writers
+                .retain(|id, _| shared.state.find_entry(*id).is_some_and(OutboxEntry::is_queued));
+            match submission.is_online {
+                true => _ = writers.insert(id, submission.connection_id),
+                false => shared.record_offline_write(),
             }
+            shared.online_writers = writers;
             submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
             let claim = submission.is_online.then(|| shared.state.claim_write(id));
             Ok::<_, Error>((shared.watch_write(id), claim, shared.state.get_lsn()))
@@ -310,6 +317,9 @@ impl PendingWrite {
 
     /// Returns the handle for the application, which need not wait for it.
     pub(crate) fn release_claim(self) -> Self {
+        if let Some(id) = self.local.transaction_id {
+            self.engine.lock().online_writers.remove(&id);
+        }
         Self { claim: None, ..self }
     }
 

@@ -114,8 +114,17 @@ impl ReplicaPool {
     ) -> Result<PooledReplica> {
         let location = location.into_absolute()?;
         let (pool, client, volume) = (self.0.clone(), client.clone(), volume.to_owned());
-        let (last_use_time, state) = Default::default();
-        let entry = Entry { pool, client, volume, location, options, last_use_time, state };
+        let (last_use_time, state, lost_history_offset) = Default::default();
+        let entry = Entry {
+            pool,
+            client,
+            volume,
+            location,
+            options,
+            last_use_time,
+            state,
+            lost_history_offset,
+        };
         let replica = PooledReplica(Arc::new(entry));
         replica.acquire_replica()?;
         self.0.sweeper.lock().add_location(&replica.0)?;
@@ -177,6 +186,12 @@ impl PooledReplica {
         let entry = &self.0;
         entry.last_use_time.store(entry.pool.get_time_us(), Relaxed);
         entry.acquire_replica(&mut entry.state.lock())
+    }
+
+    /// Counts the histories that all openings have lost. `replica` is the current opening.
+    pub(crate) fn count_lost_histories(&self, replica: &Replica) -> u32 {
+        let own_count = replica.engine.lock().count_lost_histories();
+        self.0.lost_history_offset.load(Relaxed).wrapping_add(own_count)
     }
 
     /// Returns the replica if it is open.

@@ -231,12 +231,13 @@ impl View {
 }
 
 impl Engine {
-    /// Returns a view with every live entry, whose pages any SQLite can read.
-    pub(crate) fn open_page_view(self: &Arc<Self>) -> Result<View> {
+    /// Returns a view with the live entries up to `max_sequence`, whose pages any SQLite can read.
+    pub(crate) fn open_page_view(self: &Arc<Self>, max_sequence: u64) -> Result<View> {
         self.lock().record_read();
         #[cfg(feature = "sql")]
         let view = {
-            let mut view = self.hide_duplicate_keys(self.open_complete_view()?)?;
+            let mut view =
+                self.hide_duplicate_keys(self.open_complete_view_up_to(max_sequence)?)?;
             view.has_unknown_page = view.progress.is_partial;
             let is_too_large = view.get_page_count() >= unknown_page::MAX_PAGE_COUNT;
             let is_unusable = view.progress.is_unreadable || view.has_unknown_page && is_too_large;
@@ -249,6 +250,7 @@ impl Engine {
         let view = {
             let mut shared = self.lock_current();
             let mut view = View::create_confirmed(&mut shared)?;
+            view.max_sequence = max_sequence;
             view.apply_page_writes(&shared.state);
             let live_count = shared.state.get_live_entry_count();
             Some(view).filter(|view| view.progress.get_entry_count() == live_count)

@@ -79,14 +79,15 @@ pub fn convert_conflict(conflict: &Conflict) -> Json {
     })
 }
 
-/// The inverse of [`convert_value`]. A boolean becomes 0 or 1.
+/// The inverse of [`convert_value`]. A boolean becomes 0 or 1, and an integer from 2^63 on a real, as in SQL.
 pub fn parse_value(json: &Json) -> Result<Value> {
     let get_tagged_text = |tag| json.as_object().filter(|it| it.len() == 1)?.get(tag)?.as_str();
     let value = match json {
         Json::Null => Some(Value::Null),
         Json::Bool(boolean) => Some(Value::from(*boolean)),
-        Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Real),
-        Json::Number(number) => number.as_i64().map(Value::Integer),
+        Json::Number(number) => {
+            number.as_i64().map(Value::Integer).or(number.as_f64().map(Value::Real))
+        }
         Json::String(text) => Some(Value::Text(text.clone())),
         _ => match (get_tagged_text("hex"), get_tagged_text("text_hex"), get_tagged_text("real")) {
             (Some(digits), ..) => hex::decode(digits).ok().map(Value::Blob),
@@ -112,6 +113,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn integers_above_the_signed_range_are_reals() {
+        let parse_text = |text| parse_value(&serde_json::from_str(text).unwrap()).unwrap();
+        assert_eq!(parse_text("9223372036854775807"), Value::Integer(i64::MAX));
+        assert_eq!(parse_text("9223372036854775808"), Value::Real(2f64.powi(63)));
+        assert_eq!(parse_text("10000000000000000000"), Value::Real(1e19));
+    }
 
     proptest! {
         #[test]

@@ -501,6 +501,11 @@ impl Device {
         Ok(is_reset)
     }
 
+    /// Returns the number of resets since the replica was created, including one that is due.
+    pub fn count_lost_histories(&self) -> u32 {
+        self.state.get_reset_count() + u32::from(self.state.ledger.is_reset_due)
+    }
+
     fn reset_backoff(&mut self) {
         (self.backoff, self.undelayed_failure, self.resume_time) = Default::default();
     }

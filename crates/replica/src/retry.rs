@@ -85,6 +85,18 @@ impl ReplicaState {
             let Some(script) = retry.new_script.as_mut().map(Arc::make_mut) else {
                 bail!(InvalidArgument, "write {id} is raw pages and has no SQL");
             };
+            // A `strict` write with expectations counts as unrecorded only for this reason.
+            let has_expectations = script.statements.iter().any(|it| it.expect.is_some());
+            if entry.mode == WriteMode::Strict
+                && !entry.is_recorded
+                && !entry.is_converted
+                && has_expectations
+            {
+                bail!(
+                    InvalidArgument,
+                    "write {id} uses a function or collation of the application, so the servers cannot run it: discard it, and write again"
+                );
+            }
             if self.names_reassignable_rowid(entry)? {
                 let cause = VoidRowid::Reassignable.describe_refusal().message;
                 return Err(Error::new(ErrorKind::InvalidArgument, cause).with_transaction_id(id));

@@ -6,7 +6,7 @@
 // - A second run that the application has not requested does not change what its later writes are checked against.
 
 import { LazypageError } from "../encoding.js";
-import { HIDE_RETRY } from "../internal.js";
+import { HIDE_RETRY, ISOLATE } from "../internal.js";
 import { analyzeRepeatableWrite } from "./repeatable-writes.js";
 
 /** In this mode, a commit to other rows or columns is no conflict. */
@@ -72,8 +72,8 @@ async function runWithHiddenRetry(source, sql, parameters, mode, table) {
 
 /** Resolves to the result of `sql`. Outside a transaction, a write has the options `mode` and `retry`. */
 export async function runStatement(source, sql, parameters, { mode, retry = undefined }) {
-  // An edit takes its tokens nevertheless.
-  if (isQuery(sql)) return source.query(sql, parameters, { readToken: false });
+  // An edit takes its tokens nevertheless. They must include its own running save, which its next one follows.
+  if (isQuery(sql)) return source.query(sql, parameters, { readToken: false, [ISOLATE]: !source.readTokens });
   // A transaction has no `queue`, and runs again only as a whole.
   const write = retry === undefined && source.queue && analyzeRepeatableWrite(sql);
   const result = await (write ? runWithHiddenRetry(source, sql, parameters, mode, write.table) : source.execute(sql, parameters, { mode, retry }));

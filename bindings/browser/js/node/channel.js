@@ -54,8 +54,8 @@ export class NativeChannel {
     this.#opening = this.#calls.open({ ...settings, token, replica: { directory, cacheBytes: settings.cacheBytes, isOffline, handleSettings } });
   }
 
-  tryQuery(sql, parameters, confirmedOnly, needsReadToken) {
-    return this.#closing || this.#offlineChange ? undefined : tryInlineQuery(this.#calls.native, sql, parameters, confirmedOnly, needsReadToken);
+  tryQuery(sql, parameters, confirmedOnly, needsReadToken, isIsolated) {
+    return this.#closing || this.#offlineChange ? undefined : tryInlineQuery(this.#calls.native, sql, parameters, confirmedOnly, needsReadToken, isIsolated);
   }
 
   runCallback(callback) {

@@ -38,14 +38,14 @@ function rememberSlowSql(sql) {
 }
 
 /** Returns the result of a query or a promise of it. Returns `undefined` if the query must run on a thread. */
-export function tryInlineQuery(native, sql, parameters, confirmedOnly, needsReadToken) {
+export function tryInlineQuery(native, sql, parameters, confirmedOnly, needsReadToken, isIsolated) {
   if (nextTurn || !isValidText(sql) || typeof confirmedOnly !== "boolean" || slowSql.has(sql)) return undefined;
   const isPositional = Array.isArray(parameters);
   if (!isPositional && Object.getPrototypeOf(parameters) !== Object.prototype) return undefined;
   const values = isPositional ? parameters : Object.values(parameters);
   for (const value of values) if (!isPlainValue(value)) return undefined;
   const startMs = performance.now();
-  const result = native.tryQuery(sql, values, isPositional ? null : Object.keys(parameters), confirmedOnly, needsReadToken, createResult);
+  const result = native.tryQuery(sql, values, isPositional ? null : Object.keys(parameters), confirmedOnly, needsReadToken, isIsolated, createResult);
   const elapsedMs = performance.now() - startMs;
   if (!result && elapsedMs > MIN_SLOW_ATTEMPT_MS) rememberSlowSql(sql);
   uninterruptedMs += elapsedMs;

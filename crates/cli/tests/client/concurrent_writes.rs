@@ -67,3 +67,31 @@ fn concurrent_inserts_have_the_errors_of_sequential_ones() {
         assert_eq!(execute_concurrently(&device, &sqls), expected, "seed {seed}: {bodies:?}");
     }
 }
+
+#[test]
+fn strict_write_follows_the_retries_of_another_thread() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device().download_all();
+    let mut refused_id = device.queue_sql(&format_increment(1), WriteMode::Checked);
+    volume.commit_sql(&format_increment(1));
+    device.sync().unwrap();
+    std::thread::scope(|scope| {
+        // Each retry is refused again, and is retried as soon as a sync has decided it.
+        for _ in 0..20 {
+            let writer = scope.spawn(|| {
+                device.execute(&format_increment(2), &[], &create_options(WriteMode::Strict))
+            });
+            let mut retry_count = 0;
+            while retry_count < 4 && !writer.is_finished() {
+                if let Ok(id) = device.retry_write(refused_id) {
+                    (refused_id, retry_count) = (id, retry_count + 1);
+                }
+                std::thread::yield_now();
+            }
+            // Pages require each earlier entry, so a retry between the run and its submission blocks them.
+            let error = writer.join().unwrap().err().filter(|it| it.kind != ErrorKind::Blocked);
+            assert_eq!(error, None);
+            device.sync().unwrap();
+        }
+    });
+}

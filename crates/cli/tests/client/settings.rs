@@ -223,3 +223,27 @@ fn application_states_its_own_user_version_in_every_mode() {
     }
     assert_eq!(volume.read_verified("SELECT sum(name) FROM parent WHERE id > 6"), 6.into());
 }
+
+#[test]
+fn counters_of_an_earlier_call_are_refused() {
+    let volume = Volume::create(FAMILY_SQL);
+    let device = volume.create_device().download_all();
+    let (parent_sql, child_sql) = (
+        "INSERT INTO parent DEFAULT VALUES",
+        "INSERT INTO child VALUES (nullif(last_insert_rowid(), 0))",
+    );
+    for options in MODES.map(create_options) {
+        device.execute(parent_sql, &[], &options).unwrap();
+        let script = lazypage_client::parse_script(child_sql, &[]);
+        let errors = [
+            device.execute(child_sql, &[], &options).err(),
+            device.queue_script(&script, &options).err(),
+            device.query("SELECT last_insert_rowid()", &[]).err(),
+            device.query("SELECT changes()", &[]).err(),
+            device.begin_write(&Default::default()).unwrap().execute(child_sql, &[]).err(),
+        ];
+        assert_eq!(errors.map(|error| error.map(|it| it.kind)), [Some(ErrorKind::Unsupported); 5]);
+        device.execute(&format!("{parent_sql}; {child_sql}"), &[], &options).unwrap();
+    }
+    assert_eq!(volume.read_verified("SELECT count(*) FROM child"), 9.into());
+}

@@ -46,7 +46,10 @@ impl UnknownCounters {
     }
 
     /// Fails if `sql` calls the function of an unknown counter.
-    pub(super) fn check_statement(&self, sql: &str) -> Result<()> {
+    pub(crate) fn check_statement(&self, sql: &str) -> Result<()> {
+        if !self.is_rowid_unknown && !self.is_change_count_unknown && !self.is_total_unknown {
+            return Ok(());
+        }
         // In a trigger, a view or a default value, the function runs later.
         let mut words = tokenize(sql).take_while(|token| token.text != "(");
         let is_definition = words.next().is_some_and(|token| token.is_keyword("CREATE"))

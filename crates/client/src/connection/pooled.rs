@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use lazypage_core::Result;
+use lazypage_core::{ErrorKind, Result, bail};
 
 use super::{Connection, ConnectionOptions};
 use crate::{Client, ConnectionSettings, PooledReplica, Replica, engine::Engine};
@@ -17,6 +17,8 @@ pub struct PooledConnection {
     client: Client,
     /// The opening of the replica that the previous call has used.
     last_engine: Weak<Engine>,
+    /// The replica's count of lost histories at the first call, or at the last `VolumeRecreated`.
+    lost_history_count: Option<u32>,
 }
 
 impl PooledReplica {
@@ -34,6 +36,7 @@ impl PooledReplica {
             client: placeholder.engine.client.clone(),
             placeholder,
             last_engine: Weak::new(),
+            lost_history_count: None,
         })
     }
 }
@@ -60,10 +63,15 @@ impl PooledConnection {
     }
 
     /// Runs `call` on the connection. It opens the replica if that is closed.
+    ///
+    /// If the volume was replaced, one call of each connection fails with `VolumeRecreated`.
     pub fn run_call<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let connection = &mut self.connection;
         if Arc::ptr_eq(&connection.replica.engine, &self.placeholder.engine) {
-            let engine = self.client.run_as_caller(|| self.replica.acquire_replica())?.engine;
+            let result = self.client.run_as_caller(|| self.replica.acquire_replica());
+            let is_reset = result.as_ref().is_err_and(|it| it.kind == ErrorKind::VolumeRecreated);
+            self.lost_history_count.take_if(|_| is_reset);
+            let engine = result?.engine;
             if self.last_engine.as_ptr() != Arc::as_ptr(&engine) {
                 self.last_engine = Arc::downgrade(&engine);
                 // Data versions of different openings are not comparable, so the reads are checked again.
@@ -75,6 +83,23 @@ impl PooledConnection {
             }
             connection.replica.engine = engine;
         }
-        self.run_local_call(call)
+        let (replica, mut known_count) = (self.replica.clone(), self.lost_history_count);
+        let result = self.run_local_call(|connection| {
+            let count = replica.count_lost_histories(&connection.replica);
+            if *known_count.get_or_insert(count) != count && !connection.is_in_transaction() {
+                (known_count, connection.transaction.held_view) = (Some(count), None);
+                bail!(
+                    VolumeRecreated,
+                    "the volume was replaced since this connection's last statement"
+                );
+            }
+            let result = call(connection);
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::VolumeRecreated) {
+                known_count = Some(replica.count_lost_histories(&connection.replica));
+            }
+            result
+        });
+        self.lost_history_count = known_count;
+        result
     }
 }

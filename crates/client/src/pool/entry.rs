@@ -6,7 +6,10 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use lazypage_core::{ErrorKind, Result, bail, error};
@@ -27,6 +30,8 @@ pub(super) struct Entry {
     /// In microseconds since the pool's start.
     pub last_use_time: AtomicU64,
     pub state: Mutex<EntryState>,
+    /// The histories that its openings have lost. While it is open, the replica's own count is subtracted.
+    pub lost_history_offset: AtomicU32,
 }
 
 #[derive(Default)]
@@ -82,6 +87,9 @@ impl Entry {
             result.inspect_err(|_| self.pool.remove_open_entry(self))?;
         open.token_observer = self.register_token_observer(&open);
         let replica = open.replica.clone();
+        let own_count = replica.engine.lock().count_lost_histories();
+        let change = u32::from(history_result.is_err()).wrapping_sub(own_count);
+        self.lost_history_offset.fetch_add(change, Relaxed);
         *state = EntryState::Open(open);
         self.pool.remove_locking_entry(self);
         history_result.map(|()| replica)
@@ -276,6 +284,8 @@ impl Entry {
         let EntryState::Open(OpenSlot { replica, directory, .. }) = state else { return None };
         // After a fork, the marker and the lock still belong to the parent.
         if self.pool.is_in_own_process() {
+            self.lost_history_offset
+                .fetch_add(replica.engine.lock().count_lost_histories(), Relaxed);
             if self.location.is_shared() {
                 slots::unmark_if_uploaded(&directory, &replica);
             }

@@ -30,6 +30,8 @@ use crate::{
 
 /// The runs of one attempt whose rowids are taken. Without a slot, that is improbable.
 const MAX_RUN_COUNT: usize = 3;
+/// The syncs for the base of one `strict` write. Each after the first follows a retry of another thread.
+const MAX_BASE_SYNC_COUNT: usize = 16;
 
 /// Everything about one attempt but its SQL.
 pub(super) struct Attempt<'a> {
@@ -45,6 +47,7 @@ pub(super) struct Attempt<'a> {
     /// Lets a `strict` write be built without the background writes that it commutes with.
     pub may_overtake: bool,
     pub start_statistics: Statistics,
+    pub connection_id: u64,
     /// What the application had seen before its call. `None` if it has asked for a sync or a rerun.
     pub seen_move_count: SeenMoveCount,
     /// If present, it receives the token of the script's queries on the view after the write.
@@ -71,6 +74,7 @@ impl<'a> Attempt<'a> {
             allows_no_change: false,
             may_overtake: false,
             start_statistics: replica.engine.get_statistics(),
+            connection_id: replica.settings.connection_id,
             seen_move_count,
             final_read_token: None,
             unchecked_run: Cell::default(),
@@ -107,6 +111,7 @@ impl<'a> Attempt<'a> {
             requires_earlier_writes: self.options.requires_earlier_writes,
             is_background: self.options.is_background,
             hides_retry: self.options.hides_retry,
+            connection_id: self.connection_id,
             ticket: self.ticket.clone(),
             start_statistics: self.start_statistics,
             seen_move_count: self.seen_move_count,
@@ -268,11 +273,16 @@ impl Replica {
             && (attempt.mode == WriteMode::Strict
                 || self.engine.lock().state.collect_prelude(None).is_none());
         let mut view = self.engine.open_view()?;
-        if attempt.is_online && attempt.mode == WriteMode::Strict && view.base.is_none() {
-            // The replica has moved past the base of a queued strict write, which a sync decides.
+        for _ in 0..MAX_BASE_SYNC_COUNT {
+            if !attempt.is_online || attempt.mode != WriteMode::Strict || view.base.is_some() {
+                break;
+            }
+            // The replica has moved past the base of a queued strict write, or another thread has
+            // retried a refused write since the last sync. A sync decides either.
             drop(view);
+            let last_sequence = self.engine.lock().state.get_next_sequence() - 1;
             self.sync_before_write(&[])?;
-            self.engine.check_writes_are_decided(u64::MAX)?;
+            self.engine.check_writes_are_decided(last_sequence)?;
             view = self.engine.open_view()?;
         }
         let mut session = self.open_write_session(view, attempt, may_fetch)?;
@@ -488,8 +498,12 @@ impl Replica {
         if let Some(script) = recorded.as_mut().filter(|_| attempt.mode != WriteMode::Script) {
             session.get_view().add_numbered_rows(&self.engine, &mut script.basis);
         }
-        entry.is_recorded = (recorded.as_ref())
-            .is_some_and(|script| attempt.mode != WriteMode::Checked || script.is_recorded());
+        entry.is_recorded = recorded.as_ref().is_some_and(|script| match attempt.mode {
+            // Only its pages may be sent, also by a retry or a resolution.
+            WriteMode::Strict => !self.may_use_replaced_builtin(script),
+            WriteMode::Checked => script.is_recorded(),
+            WriteMode::Script => true,
+        });
         // A strict transaction that has outgrown its recording is kept as pages alone.
         let keeps_script = recorded.is_some() || script.statements.iter().any(is_vacuum);
         let script = recorded.map_or(script, Arc::new);

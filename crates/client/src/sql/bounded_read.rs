@@ -60,7 +60,9 @@ impl Replica {
         let (replica, script) = self.extract_settings(script).ok()?;
         let script = Arc::new(replica.pin_script_environment(&script));
         let (_exclusive_use, mut shared) = self.engine.try_begin_exclusive_use()?;
-        let view = find_ready_view(&mut shared, options);
+        let has_hidden_write =
+            self.find_hidden_suffix(&shared).or(self.find_blocking_sequence(&shared)).is_some();
+        let view = find_ready_view(&mut shared, options).filter(|_| !has_hidden_write);
         drop(shared);
         let mut session = replica.open_session(view?, false).ok()?;
         session.get_reader().max_read_count = MAX_PAGE_READ_COUNT;

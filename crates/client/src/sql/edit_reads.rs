@@ -63,11 +63,11 @@ impl Replica {
         self.engine.rebase_token(token, false)
     }
 
-    /// Returns whether a read that may use the network would first wait for a newer snapshot.
+    /// Returns whether a read that may use the network would first wait for a newer snapshot or an outcome.
     pub fn is_read_delayed(&self) -> bool {
         let shared = self.engine.lock_current();
-        !shared.is_offline
-            && !shared.is_unreachable
-            && (shared.is_sync_arriving() || shared.state.has_commit_without_local_run())
+        let needs_snapshot = !shared.is_unreachable
+            && (shared.is_sync_arriving() || shared.state.has_commit_without_local_run());
+        !shared.is_offline && (needs_snapshot || self.find_blocking_sequence(&shared).is_some())
     }
 }

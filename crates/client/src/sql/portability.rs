@@ -29,6 +29,14 @@ impl Replica {
             .is_err_and(|error| error.kind == ErrorKind::SqlError || error.is_from_page_source)
     }
 
+    /// Returns whether a server could run `script` with a built-in function or collation in place of the
+    /// application's. Any other function of the application makes it fail there.
+    pub(super) fn may_use_replaced_builtin(&self, script: &Script) -> bool {
+        self.settings.definitions.as_ref().is_some_and(|it| it.find_builtin_name().is_some())
+            && (self.check_portable(&script.statements, false).is_err()
+                || self.check_portable_reads(script.based_on.as_ref(), false).is_err())
+    }
+
     /// Fails if one of `statements`, which the server is to run, uses a function or collation of
     /// the application.
     pub(super) fn check_portable(&self, statements: &[Statement], may_fetch: bool) -> Result<()> {

@@ -14,10 +14,7 @@ use super::{
     parse_script,
     session::{Session, normalize_script},
 };
-use crate::{
-    Replica, Statistics, SyncReport, ViewInfo, WriteResult, connection::check_transaction_control,
-    engine::Retry, view::View,
-};
+use crate::{Replica, Statistics, SyncReport, ViewInfo, WriteResult, engine::Retry, view::View};
 
 /// Settings of one read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,7 +96,7 @@ impl Replica {
 
     /// Like [`Self::query`], for statements with named parameters and `bind` names.
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let start = self.engine.get_statistics();
         let script = Arc::new(replica.pin_script_environment(&script));
@@ -122,7 +119,7 @@ impl Replica {
 
     /// Like [`Self::query_script`], on `view`.
     pub(crate) fn query_view(&self, script: &Script, view: &View) -> Result<QueryResult> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let start = self.engine.get_statistics();
         let script = Arc::new(replica.pin_script_environment(&script));
@@ -139,7 +136,7 @@ impl Replica {
         script: &Script,
         options: ReadOptions,
     ) -> Result<(SyncReport, Result<QueryResult>)> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         let (replica, script) = self.extract_settings(script)?;
         let script = Arc::new(replica.pin_script_environment(&script));
         let (report, rows) = self.run_reported_sync(replica.plan_sync_for_read(&script))?;

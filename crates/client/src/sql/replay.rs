@@ -105,7 +105,7 @@ impl Engine {
     }
 
     /// Like [`Self::open_complete_view`], without the entries after `max_sequence`.
-    pub(super) fn open_complete_view_up_to(self: &Arc<Self>, max_sequence: u64) -> Result<View> {
+    pub(crate) fn open_complete_view_up_to(self: &Arc<Self>, max_sequence: u64) -> Result<View> {
         let view = self.open_view_up_to(max_sequence)?;
         // Every statement fails on an unreadable view, so it is fetched even after a failed call.
         let may_fetch = view.progress.is_unreadable || !self.lock().is_unreachable;

@@ -13,7 +13,7 @@ use lazypage_executor::{Collation, RowSpool, SharedRowSpool, UserDefinitions, Us
 use lazypage_replica::WriteMode;
 
 use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY, is_client_pragma};
-use crate::Replica;
+use crate::{Replica, UnknownCounters};
 
 /// Pragmas, functions and collations, as one SQLite connection would hold them. It is cheap to
 /// clone. Pass it to [`Replica::with_settings`].
@@ -29,6 +29,10 @@ pub struct ConnectionSettings {
     pub(super) is_local_only: bool,
     /// Whether transactions never see a write whose outcome another call awaits.
     pub(crate) is_isolated: bool,
+    /// Identifies the [`Connection`](crate::Connection) of the handle, or is 0.
+    pub(crate) connection_id: u64,
+    /// Whether the counters are those that the handle's earlier writes have left.
+    pub(super) has_counters: bool,
     pub(super) row_spool: Option<SharedRowSpool>,
 }
 
@@ -76,7 +80,30 @@ impl ConnectionSettings {
 
     /// Sets the result of [`Self::get_counters`].
     pub fn set_counters(&mut self, counters: Counters) {
-        self.script_settings.counters = counters;
+        (self.script_settings.counters, self.has_counters) = (counters, true);
+    }
+
+    /// Fails if `script` reads a counter of an earlier call. Calls can share a handle, so that is known
+    /// only after [`Self::set_counters`].
+    pub(super) fn check_counters(&self, script: &Script) -> Result<()> {
+        let is_unknown = !self.has_counters;
+        let counters = UnknownCounters {
+            is_rowid_unknown: is_unknown,
+            is_change_count_unknown: is_unknown,
+            is_total_unknown: false,
+        };
+        counters.check_script(script)
+    }
+
+    /// Makes reads leave out a write whose outcome another call awaits, as those of a
+    /// [`Connection`](crate::Connection) do.
+    pub fn set_isolated(&mut self, is_isolated: bool) {
+        self.is_isolated = is_isolated;
+    }
+
+    /// Makes these the settings of the connection `connection_id`.
+    pub(crate) fn set_connection_id(&mut self, connection_id: u64) {
+        (self.connection_id, self.is_isolated, self.has_counters) = (connection_id, true, true);
     }
 
     /// States the `user_version` that the application was written for. A volume that requires

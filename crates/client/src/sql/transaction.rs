@@ -26,7 +26,8 @@ use super::{
     session::Session,
 };
 use crate::{
-    PendingWrite, Replica, TransactionBoundaries, ViewInfo, WriteOptions, WriteResult,
+    PendingWrite, Replica, TransactionBoundaries, UnknownCounters, ViewInfo, WriteOptions,
+    WriteResult,
     engine::{RenewedReservation, Ticket, WriterGuard},
     reader::{MAX_QUERY_PARAMETER_BYTES, PageReader, shorten_statement},
 };
@@ -293,6 +294,10 @@ impl WriteTransaction {
         }
         if may_write(&statement.sql) {
             settings.check_writable()?;
+        }
+        if !settings.has_counters && settings.get_counters().last_insert_rowid == 0 {
+            let counters = UnknownCounters { is_rowid_unknown: true, ..Default::default() };
+            counters.check_statement(&statement.sql)?;
         }
         if self.options.mode != Some(WriteMode::Strict) {
             self.replica.check_portable(std::slice::from_ref(statement), self.is_online)?;

@@ -33,7 +33,7 @@ impl Replica {
 
     /// Like [`Self::execute`], for statements with named parameters and `bind` names.
     pub fn execute_script(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         self.commit_script(script, options)
     }
 
@@ -45,7 +45,7 @@ impl Replica {
         options: &WriteOptions,
         on_stored: &dyn Fn(),
     ) -> Result<WriteResult> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         self.commit_script_and_notify(script, options, on_stored)
     }
 
@@ -83,7 +83,7 @@ impl Replica {
     /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
     /// its way, so that many can be in flight. They take effect in the order of these calls.
     pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         // The application receives a `StaleSnapshot` from the handle.
         let attempt = Attempt { is_default_mode: false, ..Attempt::new(self, options, true) };
         self.start_write(script, &attempt).map(PendingWrite::release_claim)
@@ -96,15 +96,21 @@ impl Replica {
         script: &Script,
         options: &WriteOptions,
     ) -> Result<PendingWrite> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         self.start_write(script, &Attempt::new(self, options, true))
     }
 
     /// Puts the write in the outbox without using the network, even if pages that it needs are not
     /// resident. A later sync, write or `wait` sends it. If it is refused, it stays in the outbox.
     pub fn queue_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
-        check_transaction_control(script)?;
+        self.check_call(script)?;
         self.start_write(script, &Attempt::new(self, options, false))
+    }
+
+    /// Fails if `script` cannot be a whole call, because it needs an earlier or a later one.
+    pub(super) fn check_call(&self, script: &Script) -> Result<()> {
+        check_transaction_control(script)?;
+        self.settings.check_counters(script)
     }
 
     fn start_write(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {

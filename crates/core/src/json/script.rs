@@ -171,7 +171,7 @@ mod tests {
     fn names_the_mistake_in_a_script() {
         for (text, expected_cause) in [
             (r#"[{"sql": "SELECT 1", "optinal": true}]"#, "statement 0: unknown field `optinal`"),
-            (r#"[{"sql": "SELECT ?", "parameters": [9223372036854775808]}]"#, "64-bit"),
+            (r#"[{"sql": "SELECT ?", "parameters": [[1]]}]"#, "64-bit"),
             (r#"{"statements": ["SELECT 1"], "foreign_key": true}"#, "unknown field `foreign_key`"),
             ("[]", "no statement"),
             ("SELECT 1", "line 1"),
