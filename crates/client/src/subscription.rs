@@ -99,6 +99,11 @@ impl Subscription {
                 Err(error) => {
                     if error.kind == ErrorKind::VolumeRecreated {
                         self.reported = None;
+                        // Only a sync resets the replica. It reports this error too.
+                        if error.restore.is_none() {
+                            self.is_behind = true;
+                            break;
+                        }
                     }
                     // A quiet subscription is not a stalled one.
                     if engine.get_time() >= retry.get_deadline() {

@@ -95,9 +95,12 @@ impl Shard {
         Ok(())
     }
 
-    /// Lists the digests of the names of the volumes with a commit that this shard has deleted.
+    /// Lists the digests of the names of the deleted volumes, and of the purged ones that had a commit.
     pub fn list_deleted_names(&self) -> Vec<Digest> {
-        self.lock_state().header.iter_deleted_names().collect()
+        let state = self.lock_state();
+        let deleted = state.iter_volumes().filter(|volume| volume.deletion.is_some());
+        let digests = deleted.map(|volume| Digest::hash_bytes(volume.name.as_bytes()));
+        state.header.iter_deleted_names().chain(digests).collect()
     }
 
     /// On the leader, records the `digests` of names that other shards have deleted.

@@ -140,7 +140,7 @@ impl Shard {
     /// volumes of the lost cluster's last checkpoint.
     ///
     /// Each volume keeps its name, LSNs, outcome records and named snapshots, and gets a new id. A
-    /// deleted one keeps its id and leases too. While the report has a failure, no object of the
+    /// deleted one keeps its leases too, and its devices continue. While the report has a failure, no object of the
     /// lost cluster is deleted, and a repeated call tries the remaining volumes again.
     pub async fn rebuild_from_object_storage(
         &self,

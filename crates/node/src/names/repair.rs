@@ -49,7 +49,8 @@ pub async fn repair_all_shards(node: &Node) -> Result<()> {
 }
 
 /// Before cluster version 5, only a fork's own shard recorded its deletion, as a digest that does not
-/// reveal the home shard. This gives every shard the digests that it lacks.
+/// reveal the home shard. A rebuild can lose the home shard's record too. This gives every shard the
+/// digests that it lacks.
 pub async fn share_deleted_names(node: &Node) -> Result<()> {
     if !node.topology.directory.has_cluster_version(RETIRED_NAMES_CLUSTER_VERSION) {
         return Ok(());

@@ -75,6 +75,11 @@ pub(super) fn assign_adopted_id(
     generation: Generation,
     recovery_time_ms: Option<u64>,
 ) {
+    // A copy of object storage may lack the newest checkpoint, and so an undelete. A generation
+    // without a nonce is of release 0.4.0, which kept such an id.
+    if volume.has_final_head() && generation.id_nonce.is_some() {
+        volume.record_predecessor();
+    }
     if !volume.has_final_head() {
         let nonce = build_adoption_nonce(generation.current, generation.id_nonce);
         volume.reissue_id(&nonce, recovery_time_ms);

@@ -46,9 +46,10 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Records that another volume may have had the name in `start_ms..end_ms`.
     pub fn add_namesake(&mut self, start_ms: u64, end_ms: u64, exempt_device: Option<&str>) {
-        self.earlier_histories.retain(|history| history.volume_id.is_some());
-        self.earlier_histories
-            .push(EarlierHistory { end_time_ms: Some(end_ms), ..EarlierHistory::default() });
+        let namesakes = self.earlier_histories.extract_if(.., |it| it.volume_id.is_none());
+        let start_time_ms = namesakes.map(|it| it.start_time_ms).fold(start_ms, u64::min);
+        let (end_time_ms, unrelated) = (Some(end_ms), EarlierHistory::default());
+        self.earlier_histories.push(EarlierHistory { start_time_ms, end_time_ms, ..unrelated });
         self.add_refused_period(start_ms, end_ms, exempt_device);
     }
 
@@ -164,6 +165,7 @@ impl Volume {
             volume_id: Some(head.volume_id),
             last_shared_lsn: head.id.lsn,
             end_time_ms: Some(time_ms),
+            start_time_ms: 0,
         });
     }
 
@@ -175,7 +177,7 @@ impl Volume {
         let convert = |(volume_id, last_shared_lsn)| EarlierHistory {
             volume_id,
             last_shared_lsn,
-            end_time_ms: None,
+            ..EarlierHistory::default()
         };
         Lineage {
             earlier_histories: shared.map(convert).collect(),

@@ -26,6 +26,7 @@ impl Predecessor {
             volume_id: Some(self.id),
             last_shared_lsn: self.last_lsn,
             end_time_ms: Some(0),
+            start_time_ms: 0,
         }
     }
 }
@@ -36,13 +37,19 @@ impl Volume {
     /// A device may have leased the head after the capture, so the head gets a lease until
     /// `lease_deadline_ms`. Every other lost lease is on a lost snapshot.
     pub fn prepare_restore(&mut self, lease_deadline_ms: u64) -> Result<()> {
+        self.record_predecessor();
+        let head = self.head.snapshot;
+        self.retention.take_lease(RESTORE_LEASE_ID, RESTORE_DEVICE, head, lease_deadline_ms)
+    }
+
+    /// Lets the devices that have seen no later commit than the head continue with the next id.
+    pub fn record_predecessor(&mut self) {
         let head = self.head.snapshot;
         self.predecessors.push(Predecessor { id: head.volume_id, last_lsn: head.id.lsn });
         if let Some(deletion) = &mut self.deletion {
-            // It may have been undeleted after the capture, so it needs a new id too.
+            // It may have been undeleted after this state was copied, so it needs a new id too.
             deletion.undelete_id = Some(TransactionId::default());
         }
-        self.retention.take_lease(RESTORE_LEASE_ID, RESTORE_DEVICE, head, lease_deadline_ms)
     }
 
     /// Iterates over the LSN and the deadline of each remaining lease of [`Self::prepare_restore`].
