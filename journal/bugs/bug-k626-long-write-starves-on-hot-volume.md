@@ -11,4 +11,4 @@ it was too old at the turn. The node then gave up the worker and the result, and
 
 **Fix.** `Writer::request_turn` repeats only the lookup. Commits of pages and restores need no such step: another commit makes them stale.
 
-**Test.** `sandbox/long_write_starves_on_hot_volume`.
+**Tests.** `sandbox/long_write_starves_on_hot_volume`, which needs a fast machine to fail, and `sandbox/long_write_keeps_its_run_on_hot_volume`.

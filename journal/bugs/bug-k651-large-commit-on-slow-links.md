@@ -1,6 +1,6 @@
 # K651: on slow links between nodes, a large commit never commits and deposes every leader
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core, with a proxy that limits the rate of each connection between nodes.
 
@@ -23,7 +23,14 @@ No answer is wrong.
 never split, so a batch can have over 4 MiB. If it takes more than 0.8 s, the leader hears no reply and steps down in every group
 (`QUORUM_TIMEOUT_TICKS`). The followers campaign after about 1 s, and refuse the entry when it arrives. The client's retry repeats that.
 
-**Proposed fix.** Send an entry in parts of a bounded size, each in its own batch with the heartbeats and their replies. Or send
-heartbeats on a connection of their own. The timeout of a batch should follow its progress, not a fixed rate.
+**Fix.** Once a batch with 32 KiB of entries has been in flight for one heartbeat interval, heartbeats, votes and replies bypass it
+on a second connection. Those heartbeats name no previous entry, so they need no order. They continue until the main connection
+answers, also after the batch's timeout: the transport never drops a part of a frame, so the entry still arrives. They end when it
+would have arrived at 64 KiB/s, so a leader whose entries do not arrive is replaced. The messages are those of 0.4.0.
 
-**Case.** `replication/large_commit_on_slow_links_never_commits`.
+**Rejected.** Entries in parts need a new message and a buffer on the follower, and would not work before the upgrade has finished.
+All heartbeats on their own connection would double the packets of an idle cluster, and hide a main connection that has failed.
+
+**Cost.** A second connection between two nodes, from their first slow batch on. The entries of other shards still wait behind the large one.
+
+**Tests.** `replication/large_commit_on_slow_links_never_commits`, and that in `crates/consensus/src/link/heartbeat_lane.rs`.

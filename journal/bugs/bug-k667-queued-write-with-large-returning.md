@@ -1,6 +1,6 @@
 # K667: a queued write that returns over 1 MiB of rows can never commit
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the Node.js and Python packages, at release 0.4.0.
 
@@ -13,7 +13,13 @@ This limit is checked only after the write was confirmed.
 **Cause.** `check_server_limits` in `crates/client/src/sql/write/checked.rs` checks only the changed pages. The server counts
 every returned row against `max_output_bytes`, in `crates/executor/src/run/step.rs`, although the device has those rows.
 
-**Proposed fix.** For a `checked` write, let the server digest the rows beyond the limit and answer with `is_truncated`. Otherwise
-refuse the write on the device.
+**Fix.** An exchange lists the scripts whose outcome no call awaits, in the optional field `unawaited_indexes`. If the rows of such a
+write exceed the limit, the node runs it again without returning them, and sets `is_truncated`. A `checked` write still compares
+their digest. A recording returns no rows at all. The limit stays for a call that waits: it has its data, and may need the rows.
 
-**Case.** `sandbox/queued_write_with_large_returning_never_commits`.
+**Rejected.** Refusing on the device misses a write that has no run there, and one that 0.4.0 has queued. Truncating for every
+write would let an online `DELETE ... RETURNING` commit and lose its rows.
+
+**Cost.** One byte for each queued script in its request, and a second run of such a write. With a node or a device of 0.4.0, it is still refused.
+
+**Test.** `sandbox/queued_write_with_large_returning_never_commits`.

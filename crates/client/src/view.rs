@@ -104,7 +104,7 @@ pub(crate) struct View {
     /// Whether the last page stands for all unknown ones: see `unknown_page.rs`.
     has_unknown_page: bool,
     outbox_version: u64,
-    /// The result of `count_inexact_commits` when the view was created.
+    /// The result of `count_inexact_commits` before the view first assumed an outcome.
     inexact_commit_count: usize,
     _hold: SnapshotHold,
 }
@@ -208,8 +208,13 @@ impl View {
                 > self.progress.resident_page_count as usize
     }
 
-    /// Applies the next entries, as long as they are pages that were built on this content.
+    /// Applies the next entries, as long as they are pages that were built on this content. Call it before
+    /// each replay that continues the view.
     pub fn apply_page_writes(&mut self, state: &ReplicaState) {
+        // The entries that follow are applied with the current outcomes, and the earlier ones depend on none.
+        if !self.progress.has_assumed_outcome {
+            self.inexact_commit_count = state.count_inexact_commits();
+        }
         for entry in state.iterate_live_entries_after(self.progress.last_sequence) {
             if entry.sequence > self.max_sequence || !self.apply_page_write(entry) {
                 return;

@@ -25,9 +25,15 @@ use crate::{BoxError, Error, HostConfig, Network, NodeId};
 /// The number of heartbeat intervals after which a replica without its snapshot asks its peers.
 const STATE_TRANSFER_DELAY_INTERVALS: u32 = 20;
 
+#[derive(Clone, Copy)]
+enum Lane {
+    Main,
+    Heartbeat,
+}
+
 enum Completion {
     /// The replies from a peer, or `None` if the call failed.
-    Send(NodeId, Option<Vec<Message>>),
+    Send(NodeId, Lane, Option<Vec<Message>>),
     Load(Arc<SharedReplica>, Box<Snapshot>, Result<LoadedState, BoxError>),
 }
 
@@ -64,7 +70,10 @@ impl Driver {
             engine.begin_step(now, synced_sequence);
             for completion in completions.drain(..) {
                 match completion {
-                    Completion::Send(target, replies) => {
+                    Completion::Send(target, Lane::Heartbeat, replies) => {
+                        engine.handle_heartbeat_result(target, replies)?;
+                    }
+                    Completion::Send(target, Lane::Main, replies) => {
                         engine.handle_send_result(target, replies)?;
                     }
                     Completion::Load(shared, snapshot, result) => {
@@ -74,7 +83,15 @@ impl Driver {
             }
             self.inbox.take_events().into_iter().try_for_each(|it| engine.handle_event(it))?;
             let effects = engine.run_step()?;
-            operations.extend(effects.batches.into_iter().map(|it| self.send_batch(it.0, &it.1)));
+            operations.extend(
+                effects.batches.into_iter().map(|it| self.send_batch(it.0, Lane::Main, &it.1)),
+            );
+            operations.extend(
+                effects
+                    .heartbeat_batches
+                    .into_iter()
+                    .map(|it| self.send_batch(it.0, Lane::Heartbeat, &it.1)),
+            );
             operations.extend(effects.loads.into_iter().map(|it| self.load_snapshot(it)));
 
             let deadline = engine.get_deadline();
@@ -105,14 +122,23 @@ impl Driver {
         }
     }
 
-    fn send_batch(&self, target: NodeId, messages: &[Message]) -> BoxFuture<'static, Completion> {
+    fn send_batch(
+        &self,
+        target: NodeId,
+        lane: Lane,
+        messages: &[Message],
+    ) -> BoxFuture<'static, Completion> {
         let (network, batch) = (self.network.clone(), encode_batch(self.node_id, messages));
         let duration = self.config.get_transfer_timeout(batch.len());
         Box::pin(async move {
-            let result = timeout(duration, network.send_request(target, batch.into())).await;
+            let call = match lane {
+                Lane::Main => network.send_request(target, batch.into()),
+                Lane::Heartbeat => network.send_urgent_request(target, batch.into()),
+            };
+            let result = timeout(duration, call).await;
             let response = result.ok().and_then(Result::ok).and_then(|it| decode_batch(&it).ok());
             let replies = response.filter(|(sender, _)| *sender == target);
-            Completion::Send(target, replies.map(|(_, replies)| replies))
+            Completion::Send(target, lane, replies.map(|(_, replies)| replies))
         })
     }
 

@@ -35,6 +35,8 @@ const DISK_PROBE_TICKS: u32 = 20;
 pub(crate) struct Effects {
     /// The result of each goes to `handle_send_result`.
     pub batches: Vec<(NodeId, Vec<Message>)>,
+    /// The result of each goes to `handle_heartbeat_result`.
+    pub heartbeat_batches: Vec<(NodeId, Vec<Message>)>,
     /// The result of each goes to `handle_loaded_snapshot`.
     pub loads: Vec<SnapshotLoad>,
 }
@@ -195,7 +197,12 @@ impl Engine {
         let sequence = if awaits_sync { progress.0 } else { 0 };
         self.environment.outbox.get_peer(batch.sender);
         let link = self.links.entry(batch.sender).or_default();
-        link.open_response(batch.response, sequence, self.environment.now);
+        link.open_response(
+            self.environment.node_id,
+            batch.response,
+            sequence,
+            self.environment.now,
+        );
         link.schedule_probe(self.environment.now, self.environment.heartbeat_interval);
         Ok(())
     }
@@ -249,6 +256,7 @@ impl Engine {
         link.is_batch_in_flight = false;
         self.environment.outbox.get_peer(target).is_unreachable = replies.is_none();
         if let Some(replies) = replies {
+            link.heartbeat_lane.record_main_response();
             return self.handle_messages(target, replies);
         }
         link.retry_time = Some(self.environment.now + self.environment.heartbeat_interval / 2);
@@ -256,6 +264,18 @@ impl Engine {
             replica.handle_send_failure(&mut self.environment.get_context(group_id), target);
         }
         Ok(())
+    }
+
+    /// Like [`Self::handle_send_result`], for a heartbeat batch.
+    pub fn handle_heartbeat_result(
+        &mut self,
+        target: NodeId,
+        replies: Option<Vec<Message>>,
+    ) -> Result<(), Error> {
+        self.links.entry(target).or_default().heartbeat_lane.record_batch_end();
+        let Some(replies) = replies else { return Ok(()) };
+        self.environment.outbox.get_peer(target).is_unreachable = false;
+        self.handle_messages(target, replies)
     }
 
     pub fn handle_loaded_snapshot(
@@ -396,13 +416,17 @@ impl Engine {
     }
 
     fn build_batches(&mut self, effects: &mut Effects) {
-        let Environment { node_id, now, synced_sequence, .. } = self.environment;
+        let Environment { node_id, now, synced_sequence, heartbeat_interval, .. } =
+            self.environment;
         self.environment.outbox.release_synced(synced_sequence);
         for target in Vec::from_iter(self.environment.outbox.peers.keys().copied()) {
             let link = self.links.entry(target).or_default();
             let outbox = self.environment.outbox.get_peer(target);
             link.send_due_response(node_id, outbox, synced_sequence, now);
             if !link.can_send_batch(now) {
+                if link.heartbeat_lane.is_batch_due(now) {
+                    self.build_heartbeat_batch(target, effects);
+                }
                 continue;
             }
             let (mut batch, group_ids) = link.start_batch(outbox);
@@ -419,8 +443,31 @@ impl Engine {
             }
             if !batch.messages.is_empty() || link.is_probe_due {
                 link.record_batch(now);
+                link.heartbeat_lane.record_main_batch(batch.bytes, now, heartbeat_interval);
                 effects.batches.push((target, batch.messages));
             }
+        }
+    }
+
+    /// The groups stay in `append_groups`, since the next main batch has their entries.
+    fn build_heartbeat_batch(&mut self, target: NodeId, effects: &mut Effects) {
+        let link = self.links.entry(target).or_default();
+        let outbox = self.environment.outbox.get_peer(target);
+        let mut messages = link.take_small_messages(outbox);
+        for group_id in outbox.append_groups.clone() {
+            let running = self.replicas.get_mut(&group_id).and_then(GroupReplica::get_running);
+            let context = &self.environment.get_context(group_id);
+            if let Some(RunningReplica { raft, .. }) = running
+                && let Some(request) = raft.build_heartbeat(context, target)
+            {
+                let has_peer_incarnations = raft.may_change_membership(target, &request);
+                messages.push(context.build_message(request.into(), has_peer_incarnations));
+            }
+        }
+        if !messages.is_empty() {
+            let Environment { now, heartbeat_interval, .. } = self.environment;
+            link.heartbeat_lane.record_batch(now, heartbeat_interval);
+            effects.heartbeat_batches.push((target, messages));
         }
     }
 }

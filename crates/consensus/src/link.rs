@@ -4,12 +4,15 @@
 //! Replies travel in the response to the peer's batch, which halves the number of packets. The
 //! response waits briefly for the fsync. A later reply travels in a batch of this host.
 
+mod heartbeat_lane;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::heartbeat_lane::HeartbeatLane;
 use crate::message::{MAX_BATCH_BYTES, Message, encode_batch};
 use crate::outbox::PeerOutbox;
 use crate::{GroupId, NodeId};
@@ -36,14 +39,25 @@ pub(crate) struct Link {
     pub is_probe_due: bool,
     /// When the last batch left.
     send_time: Option<Instant>,
+    pub heartbeat_lane: HeartbeatLane,
     response: Option<OpenResponse>,
     /// The group that adds its entries first, so that a full batch starves none.
     first_group_id: GroupId,
 }
 
 impl Link {
-    /// Replaces an earlier open response, whose batch the peer has given up.
-    pub fn open_response(&mut self, sender: oneshot::Sender<Bytes>, sequence: u64, now: Instant) {
+    /// An earlier open response leaves empty. The peer has given its batch up, or has sent one of the two
+    /// on its [`HeartbeatLane`].
+    pub fn open_response(
+        &mut self,
+        node_id: NodeId,
+        sender: oneshot::Sender<Bytes>,
+        sequence: u64,
+        now: Instant,
+    ) {
+        if let Some(earlier) = self.response.take() {
+            let _ = earlier.sender.send(encode_batch(node_id, &[]).into());
+        }
         let deadline = now + RESPONSE_TIMEOUT;
         self.response = Some(OpenResponse { sender, sequence, deadline });
     }
@@ -81,12 +95,18 @@ impl Link {
         !self.is_batch_in_flight && self.retry_time.is_none()
     }
 
+    /// Takes the queued messages that have no entries, except those for an open response.
+    pub fn take_small_messages(&self, outbox: &mut PeerOutbox) -> Vec<Message> {
+        let mut messages = std::mem::take(&mut outbox.requests);
+        if self.response.is_none() {
+            messages.append(&mut outbox.replies);
+        }
+        messages
+    }
+
     /// Starts a batch with the queued messages.
     pub fn start_batch(&mut self, outbox: &mut PeerOutbox) -> (BatchBuilder, Vec<GroupId>) {
-        let mut batch = BatchBuilder { messages: std::mem::take(&mut outbox.requests), bytes: 0 };
-        if self.response.is_none() {
-            batch.messages.append(&mut outbox.replies);
-        }
+        let mut batch = BatchBuilder { messages: self.take_small_messages(outbox), bytes: 0 };
         while batch.get_remaining_bytes() > 0
             && let Some(message) = outbox.large_replies.pop_front()
         {
@@ -103,7 +123,7 @@ impl Link {
 
 pub(crate) struct BatchBuilder {
     pub messages: Vec<Message>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl BatchBuilder {

@@ -13,4 +13,9 @@ use crate::{BoxError, NodeId};
 pub trait Network: Send + Sync + 'static {
     /// Sends `request` to `target` and returns its reply.
     async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError>;
+
+    /// Like [`Self::send_request`], for a small request that must not wait behind a large one.
+    async fn send_urgent_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        self.send_request(target, request).await
+    }
 }

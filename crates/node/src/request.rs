@@ -215,6 +215,8 @@ fn check_exchange(exchange: &Exchange) -> Result<()> {
         exchange.record_indexes.len(),
         MAX_WRITES_PER_EXCHANGE,
     )?;
+    let unawaited_count = exchange.unawaited_indexes.len();
+    check_limit("the number of unawaited writes", unawaited_count, MAX_WRITES_PER_EXCHANGE)?;
     let prelude_count = exchange.record_prelude.len();
     check_limit("the number of scripts", prelude_count, MAX_SCRIPTS_PER_REQUEST)?;
     let lease_count = exchange.released_leases.len();

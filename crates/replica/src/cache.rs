@@ -32,6 +32,9 @@ use crate::{
 
 /// A byte of a record takes several times as long to open as a byte of the checkpoint.
 const RECORD_SIZE_DIVISOR: u64 = 8;
+/// What the cache may hold beyond its limit until a recording has finished, so that the next wake
+/// continues it. The servers let one write change as much.
+const RECORDING_EXTENSION_BYTES: usize = 64 << 20;
 
 /// The history that a replica follows. Pages of one identity are never used for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,8 @@ struct Checkpoint {
     connection_hints: Vec<u8>,
     /// The size of the largest recent reply to a sync. It decays by an eighth with each sync.
     recent_sync_bytes: u32,
+    /// Whether the limit is raised by [`RECORDING_EXTENSION_BYTES`].
+    is_extended: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +73,7 @@ enum Record<W = WorkingSet> {
     Learned(W),
     Connected { hints: Vec<u8> },
     Synced { byte_count: u32 },
+    Extended(bool),
 }
 
 impl Checkpoint {
@@ -91,6 +97,7 @@ impl Checkpoint {
             Record::Synced { byte_count } => {
                 self.recent_sync_bytes = byte_count.max(self.recent_sync_bytes / 8 * 7);
             }
+            Record::Extended(is_extended) => self.is_extended = is_extended,
         }
     }
 }
@@ -112,6 +119,7 @@ fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
         Record::Learned(working_set) => Record::Learned(working_set.convert_scripts()),
         Record::Connected { hints } => Record::Connected { hints },
         Record::Synced { byte_count } => Record::Synced { byte_count },
+        Record::Extended(is_extended) => Record::Extended(is_extended),
     });
     let working_set = working_set.convert_scripts();
     Ok((Checkpoint { identity, index, working_set, ..Checkpoint::default() }, records.collect()))
@@ -126,6 +134,8 @@ pub struct PageCache {
     /// The slots that have been written, or have matched their checksums, since the cache was opened.
     verified_slots: PageSet,
     byte_limit: u64,
+    /// Whether the device is recording queued writes.
+    is_recording: bool,
 }
 
 impl PageCache {
@@ -155,6 +165,7 @@ impl PageCache {
             has_unsynced_pages: true,
             verified_slots: PageSet::default(),
             byte_limit,
+            is_recording: false,
         };
         cache.set_identity(identity);
         cache.shrink_to_limit();
@@ -246,6 +257,12 @@ impl PageCache {
     }
 
     fn insert_batch(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
+        if self.is_recording
+            && !self.state.is_extended
+            && self.get_page_count() + pages.len() > self.get_slot_limit()
+        {
+            self.record_change(Record::Extended(true));
+        }
         self.evict_for(pages.len());
         // A resident version keeps its slot, since a power loss could drop the copy in a new one.
         let index = &self.state.index;
@@ -286,8 +303,24 @@ impl PageCache {
         // The candidates count towards the capacity, but leave a quarter of it to other pages.
         let (capacity, candidate_count) =
             (self.get_capacity(), working_set.list_pin_candidates().len() as usize);
+        let extension_bytes = if self.state.is_extended { RECORDING_EXTENSION_BYTES } else { 0 };
         capacity.max(candidate_count + capacity / 4)
+            + extension_bytes / self.state.get_page_bytes()
             + 2 * working_set.get_pinned_pages().len() as usize
+    }
+
+    /// Sets whether the device is recording queued writes. A cache that fills meanwhile raises its limit
+    /// until [`Self::end_extension`], also across a restart.
+    pub fn set_recording(&mut self, is_recording: bool) {
+        self.is_recording = is_recording;
+    }
+
+    /// Returns to the limit, since no recording is unfinished.
+    pub fn end_extension(&mut self) {
+        if self.state.is_extended {
+            self.record_change(Record::Extended(false));
+            self.shrink_to_limit();
+        }
     }
 
     /// Evicts pages and shortens the file, if the limit has been lowered or a pin removed.

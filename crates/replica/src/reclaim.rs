@@ -15,8 +15,12 @@ use crate::{
 const MIN_USED_FRACTION: u64 = 8;
 
 impl ReplicaState {
-    /// Shrinks the journal and the file `outbox`, if most of them is unused.
+    /// Shrinks the journal and the file `outbox`, if most of them is unused. The cache gives up the pages
+    /// of a recording that no write needs any more.
     pub(crate) fn reclaim_outbox_space(&mut self) {
+        if self.get_undecided_entry_count() == 0 {
+            self.get_cache().end_extension();
+        }
         self.ledger.shrink_journal();
         let used_bytes = self.ledger.entries.get_index().file_bytes;
         if used_bytes.saturating_mul(MIN_USED_FRACTION) < self.script_file.get_length() {

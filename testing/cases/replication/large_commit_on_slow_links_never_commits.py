@@ -48,4 +48,6 @@ is_committed, description = insert_photos(10, 400_000)
 assert is_committed, f"the control has failed: {description}"
 check_result("control: ten commits of 400 KB", is_committed, description)
 check_result("one commit of 4 MB", *insert_photos(1, 4_000_000))
+LINK_BYTES_PER_SECOND = 600_000
+check_result("one commit of 4 MB that outlasts its batch's timeout", *insert_photos(1, 4_000_000))
 exit_with_status()

@@ -8,6 +8,7 @@ from support import Cluster, build_series, capture_error, check_result, exit_wit
 
 SETUP_SQL = f"""CREATE TABLE note(id INTEGER PRIMARY KEY, is_read, body);
     {build_series(3000)} INSERT INTO note SELECT n, 0, printf('%0500d', n) FROM series"""
+LARGE_WRITE = "UPDATE note SET is_read = is_read + 1 RETURNING *"
 
 cluster = Cluster()
 for name, columns in (("control, RETURNING id", "id"), ("RETURNING *", "*")):
@@ -26,4 +27,17 @@ for name, columns in (("control, RETURNING id", "id"), ("RETURNING *", "*")):
     rows = cluster.read_committed_rows(volume, "SELECT sum(is_read) FROM note")
     is_correct = not refusals and rows == [(0 if error and columns == "*" else 3000,)]
     check_result(name, is_correct, f"error {error!r}, refusals {refusals}, rows {rows}")
+for mode in ("checked", "script"):
+    # Without the table's pages, the write has no run on the device.
+    volume = cluster.create_volume(f"{SETUP_SQL}; CREATE TABLE setting(value)")
+    replica = cluster.open_replica(volume)
+    replica.query("SELECT * FROM setting")
+    _, error = capture_error(replica.execute, LARGE_WRITE, mode=mode)
+    check_result(f"control: an awaited {mode} write", "max_output_bytes" in str(error), error)
+    replica.set_offline(True)
+    replica.execute(LARGE_WRITE, mode=mode)
+    replica.set_offline(False)
+    refusals = [str(write.error) for write in replica.sync().conflicts]
+    rows = cluster.read_committed_rows(volume, "SELECT sum(is_read) FROM note")
+    check_result(f"a queued {mode} write", rows == [(3000,)], f"refusals {refusals}, rows {rows}")
 exit_with_status()

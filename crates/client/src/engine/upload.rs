@@ -103,6 +103,7 @@ impl Engine {
         match task {
             Task::RecordWrites => {
                 let reset_count = self.lock().state.get_reset_count();
+                self.lock().state.get_cache().set_recording(true);
                 #[cfg(feature = "sql")]
                 let result = engine.record_outbox();
                 #[cfg(not(feature = "sql"))]
@@ -113,6 +114,11 @@ impl Engine {
                         count if count == reset_count => error,
                         _ => error!(Unavailable, "the replica was reset during a recording"),
                     });
+                    let cache = shared.state.get_cache();
+                    cache.set_recording(false);
+                    if result.is_ok() {
+                        cache.end_extension();
+                    }
                     // On a partial view, the next writes would lack their recordings too.
                     shared.cached_view.take_if(|view| result.is_ok() && view.progress.is_partial);
                     shared.handle_writes_recorded(result)

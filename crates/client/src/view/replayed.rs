@@ -65,21 +65,26 @@ struct Batch {
 pub(crate) struct ViewFile {
     file: Box<dyn DeviceFile>,
     length: AtomicU64,
-    is_damaged: AtomicBool,
+    /// The length at the last failed read, or 0. Later batches are intact, so that a replay replaces the
+    /// damaged pages even while the file cannot be emptied.
+    damaged_length: AtomicU64,
+    /// Whether any read has failed. Each new batch is then read back, since a replay on a file that keeps
+    /// failing would start again without end.
+    has_failed_read: AtomicBool,
 }
 
 impl ViewFile {
     pub fn new(file: Box<dyn DeviceFile>) -> Result<Arc<Self>> {
         let length = file.get_length()?.max(HEADER_BYTES as u64).into();
-        Ok(Arc::new(Self { file, length, is_damaged: false.into() }))
+        Ok(Arc::new(Self { file, length, damaged_length: 0.into(), has_failed_read: false.into() }))
     }
 
     /// Empties the file, unless a view refers to it.
     pub fn reclaim_space(file: &mut Arc<Self>) {
-        let Some(Self { file, length, is_damaged }) = Arc::get_mut(file) else { return };
+        let Some(Self { file, length, damaged_length, .. }) = Arc::get_mut(file) else { return };
         // Without the fsync, the old header could come back and name pages of a later view.
         if *length.get_mut() > HEADER_BYTES as u64 && file.truncate(0).and(file.sync()).is_ok() {
-            (*length, *is_damaged) = ((HEADER_BYTES as u64).into(), false.into());
+            (*length, *damaged_length) = ((HEADER_BYTES as u64).into(), 0.into());
         }
     }
 }
@@ -115,7 +120,7 @@ impl ReplayedPages {
         is_usable: impl FnOnce(&Progress) -> bool,
     ) -> Option<(Self, Progress)> {
         let file_length = file.length.load(Ordering::Relaxed);
-        if file_length == HEADER_BYTES as u64 || file.is_damaged.load(Ordering::Relaxed) {
+        if file_length == HEADER_BYTES as u64 {
             return None;
         }
         let mut header = [0; HEADER_BYTES];
@@ -150,7 +155,7 @@ impl ReplayedPages {
         }
         batches.reverse();
         pages.batches = Arc::new(batches);
-        Some((pages, progress))
+        (!pages.is_damaged()).then_some((pages, progress))
     }
 
     pub fn get_page_count(&self) -> u32 {
@@ -161,9 +166,10 @@ impl ReplayedPages {
         self.page_count = page_count;
     }
 
-    /// Returns whether it has pages in a file that has failed a read.
+    /// Returns whether it has pages that were stored before a failed read of the file.
     pub fn is_damaged(&self) -> bool {
-        !self.batches.is_empty() && self.file.is_damaged.load(Ordering::Relaxed)
+        let damaged_length = self.file.damaged_length.load(Ordering::Relaxed);
+        self.batches.first().is_some_and(|batch| batch.index.offset < damaged_length)
     }
 
     /// Reads the page into `page`. Returns `false` if no replayed write has written it.
@@ -181,7 +187,12 @@ impl ReplayedPages {
         let (content, checksum) = stored.split_at(page.len());
         page.copy_from_slice(content);
         if !is_read || compute_checksum(page).to_be_bytes() != checksum {
-            self.file.is_damaged.store(true, Ordering::Relaxed);
+            // A view that is already known to be damaged says nothing about later batches.
+            if !self.is_damaged() {
+                let length = self.file.length.load(Ordering::Relaxed);
+                self.file.damaged_length.fetch_max(length, Ordering::Relaxed);
+            }
+            self.file.has_failed_read.store(true, Ordering::Relaxed);
             bail!(NotResident, "page {index} in the file view is damaged, and will be rebuilt");
         }
         Ok(true)
@@ -217,6 +228,13 @@ impl ReplayedPages {
         }
         let offset = self.file.length.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         self.file.file.write_at(offset, &bytes)?;
+        if self.file.has_failed_read.load(Ordering::Relaxed) {
+            let mut stored = vec![0; bytes.len()];
+            self.file.file.read_at(offset, &mut stored)?;
+            if stored != bytes {
+                bail!(Io, "the file view does not keep the bytes that are written to it");
+            }
+        }
         let pages = self.recent.keys().copied().collect();
         let batch = Batch { index: Extent { offset, length, checksum }, pages };
         Arc::make_mut(&mut self.batches).push(Arc::new(batch));

@@ -8,7 +8,7 @@ use super::progress::Progress;
 use super::state::{Leader, Raft, draw_election_delay};
 use crate::context::Context;
 use crate::entry::{Entry, EntryPayload, LogId};
-use crate::message::{Request, RequestId};
+use crate::message::{Append, Request, RequestId};
 use crate::wal::GroupLog;
 use crate::{DiskPressure, NodeId};
 
@@ -153,6 +153,19 @@ impl Raft {
         let candidate = context.read_log(|log| log.find_last_candidate(hint?));
         progress.rewind_to(candidate, next_serial);
         context.request_append(sender);
+    }
+
+    /// Returns an append for `target` that has no entries, and that every log matches.
+    pub fn build_heartbeat(&mut self, context: &Context, target: NodeId) -> Option<Request> {
+        let is_vote_durable = self.campaign_sequence <= context.synced_sequence;
+        let leader = self
+            .leader
+            .as_mut()
+            .filter(|it| is_vote_durable && it.followers.contains_key(&target))?;
+        let id = RequestId { term: self.vote.term, serial: leader.next_serial };
+        leader.next_serial += 1;
+        let committed_end = self.committed_end;
+        Some(Request::Append(Append { id, previous: None, entries: Vec::new(), committed_end }))
     }
 
     /// Reacts to a batch that may not have reached `target`.

@@ -203,6 +203,10 @@ pub struct Exchange {
     /// and of each write without one that [may be repeated](WriteAge::may_be_repeated).
     #[serde(with = "crate::decoded_size::counted_list")]
     pub retry_ages: Vec<(TransactionId, WriteAge)>,
+    /// The positions in `writes` of the scripts whose rows no call awaits. If those exceed the output
+    /// limit, the outcome lacks them instead of being a refusal.
+    #[serde(with = "crate::format::Optional::<66>")]
+    pub unawaited_indexes: Vec<u16>,
 }
 
 /// Leaves the writes from `first_index` on undecided with `Blocked`, unless `earlier` has succeeded

@@ -6,7 +6,7 @@ use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
     Conflict, ConflictKind, Parents, TableExpectation, Value, is_placeholder,
 };
-use lazypage_core::{Error, Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use lazypage_patched_sqlite::{Failure, ValueRef};
 
 use crate::record::returned_rows::ReturnedRows;
@@ -25,6 +25,8 @@ use crate::statement::lexer::Verb;
 use crate::tracker::{TrackedStatement, contains_placeholder};
 use crate::verify::comparison::{Comparison, TableDigest};
 use crate::verify::digest::ResultDigest;
+
+const OUTPUT_LIMIT_MESSAGE: &str = "the result exceeds max_output_bytes";
 
 /// Receives a statement's rows.
 pub struct RowSink<'a> {
@@ -277,6 +279,11 @@ fn run_tracked_statement<'a>(
 
 pub fn charge_output_bytes(remaining_bytes: &mut usize, byte_count: usize) -> Result<()> {
     *remaining_bytes = (remaining_bytes.checked_sub(byte_count))
-        .ok_or_else(|| error!(LimitExceeded, "the result exceeds max_output_bytes"))?;
+        .ok_or_else(|| error!(LimitExceeded, "{OUTPUT_LIMIT_MESSAGE}"))?;
     Ok(())
+}
+
+/// Returns whether `error` says that the returned rows exceed [`crate::Sandbox::max_output_bytes`].
+pub fn is_output_limit_error(error: &Error) -> bool {
+    error.kind == ErrorKind::LimitExceeded && error.message == OUTPUT_LIMIT_MESSAGE
 }

@@ -117,6 +117,12 @@ impl Transaction {
         if verb == Verb::VacuumInto {
             bail!(SqlError, "VACUUM INTO is not allowed; export the volume instead");
         }
+        if verb == Verb::Vacuum && self.is_local && self.mode == RunMode::RecordChecked {
+            bail!(
+                SqlError,
+                "VACUUM cannot be queued or be part of an interactive transaction; execute it online in strict mode"
+            );
+        }
         if verb == Verb::Vacuum && (self.is_sandboxed || self.mode != RunMode::Plain) {
             bail!(SqlError, "VACUUM is allowed only in strict mode");
         }

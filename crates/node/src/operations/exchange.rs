@@ -109,6 +109,7 @@ pub async fn run_exchange(
         mut guards,
         device_time_ms,
         retry_ages,
+        unawaited_indexes,
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -135,13 +136,14 @@ pub async fn run_exchange(
         }
         let mut loaded_writes = Vec::with_capacity(writes.len());
         let retry_ages = BTreeMap::from_iter(retry_ages);
-        for write in writes {
+        for (index, write) in (0..).zip(writes) {
             let mut queued_at_ms = match write.body {
                 WriteBody::CancelUndated { queued_at_ms, .. } => Some(queued_at_ms),
                 _ => None,
             };
             let mut write = load_write(&writer, write).await;
-            if let Intent::Script { script, .. } = &write.intent {
+            if let Intent::Script { script, view } = &mut write.intent {
+                view.is_unawaited = unawaited_indexes.contains(&index);
                 queued_at_ms = Some(script.time_ms);
             }
             let age = retry_ages.get(&write.reference.id).copied();

@@ -271,10 +271,15 @@ pub async fn record_writes(
                     write.requires.extend(required.map(|(reference, _)| *reference));
                     let view_lsn =
                         write.reference.created_lsn.map_or(base.lsn, |lsn| lsn.min(base.lsn));
-                    let is_undated =
-                        matches!(&write.intent, Intent::Script { view, .. } if view.is_undated);
-                    let view =
-                        WriteView { is_undated, ..WriteView::new(Some(view_lsn), &write.requires) };
+                    let (is_undated, is_unawaited) = match &write.intent {
+                        Intent::Script { view, .. } => (view.is_undated, view.is_unawaited),
+                        _ => (false, false),
+                    };
+                    let view = WriteView {
+                        is_undated,
+                        is_unawaited,
+                        ..WriteView::new(Some(view_lsn), &write.requires)
+                    };
                     Intent::Script { script: Arc::new(recorded.to_wire()), view }
                 }
                 Err(error) => Intent::Refused(error.clone()),
@@ -321,7 +326,7 @@ async fn record_scripts(
     for (index, script) in scripts.iter().enumerate() {
         let purpose = get_purpose(index);
         let skip_row_guards = purpose != Purpose::Expectations;
-        let options = RunOptions { skip_row_guards, ..RunOptions::default() };
+        let options = RunOptions { skip_row_guards, discard_rows: true, ..RunOptions::default() };
         let result = session.run_write(script, purpose, options, index + 1 < scripts.len()).await;
         let recording = match result.map_err(Error::from) {
             Err(error)

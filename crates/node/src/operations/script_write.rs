@@ -19,7 +19,7 @@ use lazypage_core::{
     script::Script,
     wire::{Chunk, WriteRef},
 };
-use lazypage_executor::{RunMode, RunOptions, Sandbox};
+use lazypage_executor::{RunMode, RunOptions, Sandbox, is_output_limit_error};
 use lazypage_sequencer::Submission;
 use lazypage_shard::{PageChange, SnapshotView};
 
@@ -99,7 +99,14 @@ impl Writer<'_> {
             ..RunMode::Verify.into()
         };
         let row_check = RowCheck::new(script.clone(), view);
-        let run = Arc::new(ScriptRun { script, options, row_check, required_lsn, lacks_parents });
+        let run = Arc::new(ScriptRun {
+            script,
+            options,
+            row_check,
+            required_lsn,
+            lacks_parents,
+            is_unawaited: view.is_unawaited,
+        });
         let is_skipped = match self.submit_inline(&submission, &run, Attempt::Immediate).await? {
             InlineResult::Finished(turn_result) => return Ok(turn_result),
             _ if shortcut.is_some() => return Ok(TurnResult::NeedsRecording),
@@ -183,8 +190,15 @@ impl Writer<'_> {
     ) -> Result<Option<ScriptResult>, Interruption> {
         for _ in 0..max_run_count {
             let options = self.sequencer.complete_options(run);
+            let mut result = session.run_in_worker(&run.script, &options, priority).await?;
+            if run.is_unawaited && result.as_ref().is_err_and(is_output_limit_error) {
+                let options =
+                    RunOptions { discard_rows: true, ..self.sequencer.complete_options(run) };
+                result = session.run_in_worker(&run.script, &options, priority).await?;
+                result.iter_mut().for_each(|output| output.rows.is_truncated = true);
+            }
             let mut unchecked = UncheckedRun {
-                result: session.run_in_worker(&run.script, &options, priority).await?,
+                result,
                 requested_rowids: session.take_requested_rowids(),
                 lsn: session.get_info().id.lsn,
             };

@@ -37,6 +37,8 @@ pub struct WriteView {
     pub required_ids: Vec<TransactionId>,
     /// Whether the write was queued before its replica's first sync.
     pub is_undated: bool,
+    /// Whether no call awaits the write's rows, so that its outcome may lack them.
+    pub is_unawaited: bool,
 }
 
 impl WriteView {
@@ -44,6 +46,7 @@ impl WriteView {
         Self {
             created_lsn,
             is_undated: created_lsn.is_none(),
+            is_unawaited: false,
             required_ids: requires.iter().map(|required| required.id).collect(),
         }
     }

@@ -55,6 +55,8 @@ pub struct ScriptRun {
     pub required_lsn: Option<Lsn>,
     /// A failure is not final, since a recording may add the parent rows that prevent it.
     pub lacks_parents: bool,
+    /// See [`super::WriteView::is_unawaited`].
+    pub is_unawaited: bool,
 }
 
 /// What a write does once it has the turn.

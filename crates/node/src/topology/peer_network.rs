@@ -64,14 +64,17 @@ impl PeerNetwork {
         }
         Ok(())
     }
-}
 
-#[async_trait]
-impl Network for PeerNetwork {
-    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+    async fn send_on_lane(
+        &self,
+        target: NodeId,
+        lane: u8,
+        request: Bytes,
+    ) -> Result<Bytes, BoxError> {
         let node =
             self.guard.directory.get_address(target).ok_or("the node's address is not known")?;
-        let reply = self.start_call(&node, 0, request)?.next().await.ok_or("the reply is empty")?;
+        let reply =
+            self.start_call(&node, lane, request)?.next().await.ok_or("the reply is empty")?;
         if let Err(PeerError::Refused(reason)) = &reply
             && self.refusals.lock().insert(target, reason.clone()).as_ref() != Some(reason)
         {
@@ -81,6 +84,17 @@ impl Network for PeerNetwork {
             }
         }
         Ok(reply?)
+    }
+}
+
+#[async_trait]
+impl Network for PeerNetwork {
+    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        self.send_on_lane(target, 0, request).await
+    }
+
+    async fn send_urgent_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        self.send_on_lane(target, 1, request).await
     }
 }
 

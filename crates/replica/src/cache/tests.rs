@@ -115,3 +115,20 @@ fn reopening_rebuilds_the_derived_fields_and_replays_few_records() {
         assert_eq!(describe_cache(&mut reopened), describe_cache(&mut cache), "LSN {lsn}");
     }
 }
+
+#[test]
+fn pages_of_an_unfinished_recording_exceed_the_limit_until_it_ends() {
+    let (store, byte_limit) = (MemoryStore::default(), 16 * PAGE.len() as u64);
+    let create_page = |index| Page { index, version: 1, content: PAGE.to_vec().into() };
+    let mut cache = PageCache::open(&store, None, byte_limit).unwrap();
+    cache.set_recording(true);
+    cache.insert_pages(&Vec::from_iter((0..100).map(create_page)), 1).unwrap();
+    drop(cache);
+
+    let mut cache = PageCache::open(&store, None, byte_limit).unwrap();
+    assert!((0..100).all(|index| cache.read_page(index, 1, &mut [0; 4096])));
+    cache.end_extension();
+    assert!(cache.page_file.get_length().unwrap() <= byte_limit);
+    cache.insert_pages(&Vec::from_iter((100..200).map(create_page)), 1).unwrap();
+    assert!(cache.get_page_count() <= 16);
+}

@@ -240,7 +240,12 @@ impl Device {
             request.as_ref().is_none_or(|it| it.only_if_refused);
         let record_lsn = batch.record_lsn.or(self.state.get_lsn());
         let known_snapshot = self.state.get_latest_known_snapshot();
+        let unawaited_indexes = (0..).zip(&writes).filter_map(|(index, write)| {
+            let is_script = matches!(write.body, WriteBody::Script(_) | WriteBody::StagedScript(_));
+            (is_script && !self.state.is_claimed(write.reference.id)).then_some(index)
+        });
         let exchange = Exchange {
+            unawaited_indexes: unawaited_indexes.collect(),
             // A sync names the replica's own snapshot anyway.
             known_snapshot: known_snapshot
                 .filter(|it| !writes.is_empty() || Some(it.lsn) != self.state.get_lsn()),
