@@ -1,6 +1,6 @@
 # K394: a refusal blocks writes to an unrelated table
 
-Status: partly fixed. A schema change behind the refused write still blocks all later writes. No attempt was made at that
+Status: fixed, except for a write that mixes DDL with other statements (`outbox/k394_mixed_migration_blocks_other_table`)
 
 **Found by** a model tester of earlier fixes.
 
@@ -14,4 +14,9 @@ cancelled the first when it failed there. That blocks each later write whose acc
 
 **Cost.** One compilation and one journal record for each such write.
 
-**Test.** `outbox/local_failure_blocks_other_table`. `outbox/k394_schema_change_blocks_other_table` is expected to fail.
+**Second fix.** A schema change behind the failed write was not recorded, and so blocked every later write. A write of DDL alone is now recorded without the failed one. It
+stays blocked, but its keys show which later writes depend on it. The accesses of those writes are listed on its schema.
+
+**Limit.** A write that mixes DDL with other statements is not recorded there, since it could reach other rows. It blocks the later writes that have no recording.
+
+**Tests.** `outbox/local_failure_blocks_other_table`, `outbox/k394_schema_change_blocks_other_table` and `outbox/k394_dependents_of_blocked_schema_change`.

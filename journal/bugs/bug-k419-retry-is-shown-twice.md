@@ -20,6 +20,6 @@ the first 4,096, count as retried.
 outcome lookups on the node. Neither was timed.
 
 **Limit.** A directory that is copied while its replica is open can share a write that the original has in flight. The original
-does not list that write until it has received the refusal.
+did not list that write until it had received the refusal (K525).
 
 **Test.** `outbox/repeated_retry_is_shown_twice`.

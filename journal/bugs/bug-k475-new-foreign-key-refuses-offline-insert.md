@@ -1,6 +1,6 @@
 # K475: a new foreign key keeps an offline INSERT in conflict
 
-Status: open. The write is refused, and no data is lost. No fix was attempted.
+Status: not reproduced. The write is refused once, and commits after `mine`.
 
 A device inserts a row through the extension while it is offline. Another device then rebuilds that table with a foreign key, whose parent has the row's value.
 The sync reports `ParentReplaced`, and lists the unchanged parent row with the cause `read`. After `mine`, the next sync refuses the write again.
@@ -16,3 +16,6 @@ INSERT INTO new_child SELECT * FROM child; DROP TABLE child; ALTER TABLE new_chi
 ```
 
 The same rebuild without the foreign key causes no conflict. The cause is not known. Commit `a1908d29` has the fault too.
+
+`extension/k475_new_foreign_key_refuses_offline_insert` runs this SQL, and passes with release 0.4.0 too. So did 33 variants on both builds: a rebuild by the extension or a `strict`
+write, other rows in both tables, foreign keys off, and tables that the device has created itself. The original program was not kept.

@@ -1,6 +1,6 @@
 # K685: an unreported refusal of an insert blocks the writes that state its key
 
-Status: open
+Status: fixed for a write whose read token shows the committed row; open for other writes (`outbox/k685_unreported_insert_blocks_edit_without_token`)
 
 **Found by** reading the code, while K535 was fixed.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** The SQL does not show whether the application means its own row or the committed one.
 
-**Rejected.** Letting the write pass edits the row of another device (K296, and `rowids/trigger_rowid_of_refused_insert_names_other_row`). Not tried: accepting a write whose read token has returned that row from the committed snapshot.
+**Fix.** A key does not count if the write's read token has returned a row with that primary key, and with another value than the refused insert stored. The server verifies
+the token, so the application has seen the committed row.
+
+**Rejected.** Letting every write pass edits the row of another device (K296, and `rowids/trigger_rowid_of_refused_insert_names_other_row`). Without a token, the same SQL follows a read of
+either row, so the device cannot tell them apart.
 
 **Test.** `outbox/k685_unreported_insert_blocks_equal_key`.

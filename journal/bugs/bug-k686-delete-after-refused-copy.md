@@ -1,6 +1,6 @@
 # K686: a DELETE after the refusal of a copy removes its source
 
-Status: open
+Status: fixed for `checked` and `strict` writes
 
 **Found by** reading the code, while K519 was fixed.
 
@@ -8,6 +8,14 @@ Status: open
 
 **Cause.** A write that begins after a refusal is blocked only by the rows that it names.
 
-**Rejected.** Blocking it until the refusal is reported would stop a server for ever from changing a table that a killed worker has copied from. Not tried: refusing a force whose INSERT stores fewer rows than its recording.
+**Fix.** Beside a failed write, the ledger stores what each applied write can change among that write's sources. The first force then keeps the expectations of the statements
+that have a query. If they differ, the write is listed again, and "mine" stores the copied values. A second force drops all expectations.
 
-**Test.** `outbox/k686_delete_after_refused_copy`.
+**Rejected.** Blocking the DELETE until the refusal is reported would stop a server for ever from changing a table that a killed worker has copied from. Storing the recorded
+rows at the force would keep a computed number that has caused the refusal.
+
+**Cost.** Sources are compared by column. If the device has changed any row of the source, and another commit has changed the statement's result, the write needs two forces.
+
+**Limit.** A `script` write has no expectations, and copies the rows that exist when it runs (`outbox/k686_script_copy_after_delete_of_its_source`). Pinning its recorded rows was not tried.
+
+**Tests.** `outbox/k686_delete_after_refused_copy` and `outbox/k686_force_of_copy_after_change_of_its_source`.

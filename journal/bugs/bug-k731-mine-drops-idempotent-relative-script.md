@@ -20,3 +20,8 @@ A run on a probe value can violate a constraint, or fail the statement's own WHE
 **Cost.** One more tokenization of each UPDATE of a blocked `script` write, in a listing or a resolution. It was not timed.
 
 **Case.** `conflicts/k731_mine_drops_idempotent_relative_script`.
+
+## Subqueries and triggers
+Two inputs remained: a script that reads its column only in a subquery, and a cell that a newer write's trigger has derived. The conflict now lists both values for
+each, and "mine" stores the script's. The name in a subquery can mean another row, so that script is not simply run. It counts only if SQLite reports a read of the column.
+The triggers are classified as for [K739](bug-k739-trigger-of-older-write-overwrites-newer-commit.md). The case is `conflicts/k731_mine_drops_script_with_subquery_or_trigger`.

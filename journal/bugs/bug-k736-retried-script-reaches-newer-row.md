@@ -1,6 +1,6 @@
 # K736: A retried `script` write overwrites a newer value in a row that it did not record
 
-Status: fixed for a retry; open for a commit between the resolution or retry and its upload
+Status: fixed
 
 **Found by** an independent test of the fix of K527. Release 0.4.0 has the fault too.
 
@@ -17,8 +17,10 @@ if that run assigns a newer cell. A run that fails is repeated after a sync, bec
 **Rejected.** The first version also counted the script's inserts, and did not sync. It refused harmless retries in 7 of 100 seeds of
 `outbox/generated_dependencies`.
 
-**Remainder.** The script is still sent without expectations. To close that, send it with the rows or the expectations of its run on the device.
+**Second fix.** A commit between the release and the upload could still make the script reach a newer value. Such a script now becomes a `checked` write with the expectations
+of its run on the device, so the server refuses any other run. A script that assigns the common columns only relatively stays a script.
 
-**Cost.** Such a script stays blocked when its cause is retried, and then needs a retry or a resolution of its own. Its retry can cost one sync.
+**Cost.** Such a script stays blocked when its cause is retried, and then needs a retry or a resolution of its own. Its retry can cost one sync. It conflicts with any
+commit that changes its rows before the upload.
 
-**Case.** `outbox/k736_retried_script_reaches_newer_row`.
+**Cases.** `outbox/k736_retried_script_reaches_newer_row` and `outbox/k736_commit_makes_released_script_reach_newer_row`.

@@ -1,6 +1,6 @@
 # K740: the retry of a script that only inserts is refused as superseded
 
-Status: open
+Status: fixed
 
 ## Found by
 A review of the checkers, in one run of the promise check. It has no case yet.
@@ -14,4 +14,10 @@ This is inferred from the code, and was not traced. `may_be_replaced_by` in `rep
 unknown accesses. The run on the device that would clear the write fails, here for the missing parent.
 
 ## Fix
-Not tried. A write that only adds rows could skip that comparison. The fault checkers could then require a common column for `script` writes.
+The comparison with unlisted changes now leaves out the tables to which a write only adds rows. A run on the device never refused an insert for those either.
+
+The promise check still accepts the refusal of a `script` write that can change existing rows after any later write, since the history does not show which writes had
+unknown accesses.
+
+## Test
+`outbox/k740_insert_is_refused_as_superseded`.

@@ -1,6 +1,6 @@
 # K811: a rolled-back DELETE hides the origin of a token's row
 
-Status: open
+Status: fixed
 
 ## Found by
 Seed 20 of the `shared-tokens` simulation, on a build with [another schedule](../decisions/syncs-after-writes.md#a-fetch-that-completes-the-view).
@@ -17,7 +17,7 @@ The write is refused, so nothing is lost.
 | Option | Verdict |
 | --- | --- |
 | Name every writer of the key | Rejected by reading. If an own write that replaced the row is refused, the earlier insert would hide that conflict |
-| Remove the written row keys at `ROLLBACK TO`, as `KeyRecorder` does | Not built. It also changes which writes require each other, and so needs a long run of the simulation |
+| **Remove the written row keys at `ROLLBACK TO` and `ROLLBACK`, as `KeyRecorder` does** | Chosen. The keys stay among the used ones, so the write keeps its own requirements |
 
 ## Tests
-`testing/cases/rowids/k811_rolled_back_delete_hides_origin_of_token_row.py`, an expected failure.
+`rowids/k811_rolled_back_delete_hides_origin_of_token_row`.

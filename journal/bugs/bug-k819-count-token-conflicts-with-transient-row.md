@@ -9,6 +9,8 @@ are unchanged. With `count(value)`, it commits. Tables with short-lived rows, su
 
 **Cause.** `OP_Count` reports the whole rowid range, which includes rowids that had no row at the read.
 
-**Proposed fix.** Ignore the deletion of a row that was inserted after the token's snapshot.
+**Rejected by reading.** Ignoring a rowid whose last delete follows its last insert. A commit with more than 65,536 ranges lists a superset of its deletes, and the index does not keep
+that precision. A replaced row inside such a superset would then pass, which turns a false conflict into a missed one. An exact fix must look the rowid up in the head's b-tree, or
+index the precision.
 
 **Case.** `rowids/k819_count_token_conflicts_with_transient_row`.

@@ -20,6 +20,10 @@ failed one. The older value then replaced the newer one (K526, K527). That happe
 - `retry_write` fails if the server would apply the older value. The server itself refuses a `checked` write, unless the newer write has
   restored the value that the older one expects. The map therefore also has a hash of each value. A `script` write that may overlap runs on the
   device first, so that an increment or an edit of another row is still retried. A script that searches may overlap in any row (K736).
+- A blocked `script` write that reads its column in a subquery may or may not build on the newer value, so the conflict lists both values (K731).
+- The SQL of the schema's triggers says whether a trigger chooses a value, stores the time, or derives it from the current rows. The map has a third hash for
+  a cell that a newer write's trigger has changed. The resolved write restores a newer value that an older trigger replaces with a chosen one (K739).
+- A released `script` write that searches, and can assign a column that a newer write has assigned, is sent with the expectations of its run on the device (K736).
 - A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
   One that was sent before the failure needs no run: it commits only if it does not depend on the failed write. The first version counted it
   as unknown, and so refused `mine` after any wake in which the server had recorded two edits of one column.
@@ -36,16 +40,16 @@ None of these was built.
 | Store the superseded cells in each failed entry | Each commit would load the scripts of all failed writes. A `script` write can also reach rows that it did not record. |
 | Keep a `script` assignment whose new value differs from the recorded one | Two increments of 1 give the recorded value again, so the older one would be lost. A write may also lack a recording. |
 | Ignore a newer assignment of an unchanged value | A user who types the committed value again would lose it to a released `script` write. |
+| Send the hashes of the newer cells, and let the server refuse a run that changes one | It covers only K736. The other four bugs concern what the device knows or does, and nodes of release 0.4.0 would ignore the hashes. Expectations are the same check, and every node has it. |
 | Turn a superseded retry into a new conflict | It would move the write behind the newer one, for no gain. |
 
 ## Limits
-- The assignments of an older write's triggers are not compared, because a resolution cannot leave out a part of a trigger.
+- An older write's trigger can store its own time over a newer timestamp, as any offline write does.
 - A newer `script` write counts with the cells of its run on the device.
-- A replica of release 0.4.0 has not stored the cells of its earlier commits.
+- A replica of release 0.4.0 has not stored the cells of its earlier commits. Each value that has changed since the refusal counts as newer (K738).
 - A form that saves all columns supersedes all of them.
-- The expressions of a newer write's triggers are not parsed. Neither is a value that the application has computed. Both count as chosen values.
-- A blocked `script` write that reads its column only in a subquery, and whose second run changes nothing, counts as a constant.
-- A released `script` write that searches is checked on the device's snapshot. A commit before its upload can make it reach a row with a newer value.
+- A value that the application has computed counts as a chosen one.
+- All triggers that assign one column share its class. If one derives the value, none is restored.
 
 ## Cost
 Without a failed write: a few comparisons of counters for each write. Beside one, an overlapping write that lacks pages fetches them before it is sent.

@@ -26,8 +26,8 @@ A write that begins after a refusal cannot have read the refused write. Only a n
 | The new write contains | It is |
 | --- | --- |
 | An allocated rowid of the failed write | Refused by its call, until that write is resolved, retried or discarded |
-| An explicit key, or a rowid of SQLite's own rule | Blocked until the refusal is reported (K685) |
-| Neither | Independent, also if it assigns the same cell (K686 is the cost) |
+| An explicit key, or a rowid of SQLite's own rule | Blocked until the refusal is reported, unless its read token shows another row under that key (K685) |
+| Neither | Independent, also if it assigns the same cell (a force of a copy then keeps its expectations, K686) |
 
 ## A wrong guess
 Unique values as keys made one request's duplicate INSERT block another request's. A write now does not depend on a key that it creates

@@ -1,7 +1,8 @@
 //! Conflicts by row and column, and their resolution.
 
 use lazypage_conflict::{
-    ConflictToken, FailedWrites, Resolution, ScratchDatabase, WriteConflict, keeps_newer_values,
+    ConflictToken, FailedWrites, Resolution, ScratchDatabase, VerifiedRetry, WriteConflict,
+    verify_newer_values_of_retry,
 };
 use lazypage_core::{Result, TransactionId, bail, script::Script};
 use lazypage_replica::ReplicaState;
@@ -22,21 +23,24 @@ impl Replica {
         }
     }
 
-    /// Returns whether a run on the device shows that a retry of `id` replaces no newer value. It runs
-    /// only a `script` write for which the outbox cannot rule that out.
-    pub(crate) fn verify_script_retry(&self, id: TransactionId) -> Result<bool> {
+    /// Returns the retry of `id`, if the outbox cannot rule out that it replaces a newer value, and the
+    /// schema or a run on the device does.
+    pub(crate) fn verify_retry(&self, id: TransactionId) -> Result<Option<VerifiedRetry>> {
         let find_write = || self.engine.lock_current().state.find_possibly_superseded_write(id);
         if find_write()?.is_none() {
-            return Ok(false);
+            return Ok(None);
         }
         let verify_run = || {
             self.record_superseding_writes()?;
-            let Some(write) = find_write()? else { return Ok(false) };
-            keeps_newer_values(&mut ScratchSessions::open(self)?, &write)
+            let Some(write) = find_write()? else { return Ok(None) };
+            verify_newer_values_of_retry(&mut ScratchSessions::open(self)?, &write)
         };
         // The snapshot may lack the commit that has removed the cause of the refusal.
         let is_offline = self.engine.lock_current().is_offline;
-        Ok(verify_run()? || (!is_offline && self.engine.try_sync_briefly() && verify_run()?))
+        match verify_run()? {
+            None if !is_offline && self.engine.try_sync_briefly() => verify_run(),
+            retry => Ok(retry),
+        }
     }
 
     /// Returns the writes that `collect` selects, after a sync if the snapshot may precede their

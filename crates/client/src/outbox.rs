@@ -205,14 +205,16 @@ impl Replica {
     /// device has assigned. A blocked write for which that holds stays blocked.
     pub fn retry_write(&self, id: TransactionId) -> Result<TransactionId> {
         #[cfg(feature = "sql")]
-        if self.verify_script_retry(id)? {
-            return self.engine.update(|shared| shared.state.retry_verified_entry(id, false));
+        if let Some(lazypage_conflict::VerifiedRetry { recording }) = self.verify_retry(id)? {
+            return self.engine.update(|it| it.state.retry_verified_entry(id, false, recording));
         }
         self.engine.update(|shared| shared.state.retry_entry(id, false))
     }
 
     /// Queues it again in `script` mode, without its expectations and read token, so that it
     /// **overwrites** what has changed. The writes that it blocked stay blocked.
+    /// If a later write of this device may have changed rows that it copies, the first force keeps the
+    /// expectations of that copy.
     /// `resolve_conflict` overwrites only the values that were shown, and releases those writes.
     pub fn force_write(&self, id: TransactionId) -> Result<TransactionId> {
         self.engine.update(|shared| shared.state.retry_entry(id, true))

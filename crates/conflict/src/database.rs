@@ -1,12 +1,14 @@
 //! The SQL that a rebase needs from its driver.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, rc::Rc};
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId,
     script::{ResultExpectation, Rows, Script, Statement, Value},
 };
-use lazypage_replica::WriteMode;
+use lazypage_replica::{TriggerAssignments, WriteMode};
+
+use super::RowConflict;
 
 /// Which state of a [`ScratchDatabase`] a query reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,11 +64,17 @@ pub(super) struct Scratch<'a> {
     key_columns: BTreeMap<String, Vec<String>>,
     /// By table: the name and then the collation of each column of its primary key's index.
     key_collations: BTreeMap<String, Vec<String>>,
+    triggers: Option<Rc<TriggerAssignments>>,
 }
 
 impl<'a> Scratch<'a> {
     pub fn new(database: &'a mut dyn ScratchDatabase) -> Self {
-        Self { database, key_columns: BTreeMap::new(), key_collations: BTreeMap::new() }
+        Self {
+            database,
+            key_columns: BTreeMap::new(),
+            key_collations: BTreeMap::new(),
+            triggers: None,
+        }
     }
 
     pub fn query_rows(
@@ -107,10 +115,52 @@ impl<'a> Scratch<'a> {
         Ok(key.iter().map(format_term).collect::<Vec<_>>().join(" AND "))
     }
 
+    /// Returns the statement that stores `values`, by column name, in `row`.
+    pub fn build_update<'n>(
+        &mut self,
+        RowConflict { table, key, .. }: &RowConflict,
+        values: impl IntoIterator<Item = (&'n str, Value)>,
+    ) -> Result<Statement> {
+        let (assignments, mut parameters): (Vec<_>, Vec<_>) = values
+            .into_iter()
+            .map(|(name, value)| (quote_identifier(name) + " = ?", value))
+            .unzip();
+        parameters.extend(key.iter().map(|(_, value)| value.clone()));
+        let (assignments, condition) =
+            (assignments.join(", "), self.format_key_condition(table, key)?);
+        let sql = format!("UPDATE {} SET {assignments} WHERE {condition}", quote_identifier(table));
+        Ok(Statement { parameters, ..Statement::new(sql) })
+    }
+
+    /// Returns what the triggers of [`Layer::Current`] store.
+    pub fn load_triggers(&mut self) -> Result<Rc<TriggerAssignments>> {
+        const SQL: &str =
+            "SELECT type, tbl_name, sql FROM sqlite_schema WHERE type IN ('trigger', 'view')";
+        if let Some(triggers) = &self.triggers {
+            return Ok(triggers.clone());
+        }
+        let mut triggers = TriggerAssignments::default();
+        for row in self.query_rows(SQL.to_owned(), Vec::new(), Layer::Current)? {
+            match &row[..] {
+                [Value::Text(kind), Value::Text(name), _] if kind == "view" => {
+                    triggers.add_view(name)
+                }
+                [_, Value::Text(table), Value::Text(sql)] => triggers.add_trigger(table, sql),
+                _ => {}
+            }
+        }
+        Ok(self.triggers.insert(Rc::new(triggers)).clone())
+    }
+
     /// Applies the last recorded write, which may change the schema.
     pub fn apply_last_write(&mut self) -> Result<()> {
         (self.key_columns, self.key_collations) = Default::default();
         self.database.apply_last_write()
+    }
+
+    /// Returns the columns of `table`, or none if it does not exist.
+    pub fn list_columns(&mut self, table: &str) -> Result<Vec<String>> {
+        self.query_names("SELECT name FROM pragma_table_info(?)", table)
     }
 
     /// Returns the columns of `table` that belong to a foreign key.

@@ -8,11 +8,7 @@ use lazypage_core::{
     script::{Derivation, Statement},
 };
 
-use super::{
-    Resolution, RowCause, RowConflict,
-    choice::Choice,
-    database::{Scratch, quote_identifier},
-};
+use super::{Resolution, RowCause, RowConflict, choice::Choice, database::Scratch};
 
 /// Fails if `resolution` keeps mine for such a value of `rows`.
 pub(super) fn check_explicit_values(
@@ -77,14 +73,7 @@ pub(super) fn build_added_updates(
         };
         for (name, value) in values {
             if row.find_column(name).is_some() && !is_for_assigned_row(name) {
-                let [table, column] = [&row.table, name].map(|name| quote_identifier(name));
-                let condition = scratch.format_key_condition(&row.table, &row.key)?;
-                let sql = format!("UPDATE {table} SET {column} = ? WHERE {condition}");
-                let parameters = [value].into_iter().chain(row.key.iter().map(|(_, value)| value));
-                updates.push(Statement {
-                    parameters: parameters.cloned().collect(),
-                    ..Statement::new(sql)
-                });
+                updates.push(scratch.build_update(row, [(name.as_str(), value.clone())])?);
             }
         }
     }

@@ -37,7 +37,7 @@ pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
 use lazypage_replica::compute_cell_hash;
 pub use listing::{FailedWrites, Groups};
-pub use rebase::keeps_newer_values;
+pub use rebase::{VerifiedRetry, verify_newer_values_of_retry};
 use serde::Serialize;
 
 /// One value that another device has changed.

@@ -6,6 +6,7 @@ mod dependent_rows;
 mod discard;
 mod listed_keys;
 mod supersession;
+mod trigger_cells;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +21,8 @@ pub(super) use dependent_rows::{has_only_true_deletes, may_skip_triggers};
 use discard::is_discarded_value_changed;
 pub(super) use discard::{DiscardedCells, add_discarded_cells};
 use listed_keys::ListedKeys;
-pub use supersession::keeps_newer_values;
 use supersession::{Supersession, iterate_cell_hashes};
+pub use supersession::{VerifiedRetry, verify_newer_values_of_retry};
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
@@ -178,7 +179,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let mut rebased = RebasedWrite::default();
         self.refusals.add_write(write);
         let original = Recording::load(self.scratch, write.id)?;
-        self.supersession.begin_write(&original);
+        self.begin_supersession(write, &original)?;
         rebased.assigned_cells.extend(iterate_cell_hashes(&original));
         let changes = original.iterate_changes().filter(|_| self.finds_pending_reads);
         let describe_row =
@@ -273,7 +274,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             self.exempt_relative_cells(write, &current)?;
             let translated = self.choice.and_then(|it| self.listed_keys.translate_choice(it));
             let is_edited = is_discarded_value_changed(&self.discarded_cells, &current)
-                || self.supersession.has_superseded_cell(write, &current)
+                || self.has_superseded_cell(write, &current)
                 || translated
                     .as_ref()
                     .or(self.choice)
@@ -292,7 +293,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             && !write.is_rewritten
             && script.write_set.details.unshown_cells.is_empty()
             && !is_discarded_value_changed(&self.discarded_cells, original)
-            && !self.supersession.has_superseded_cell(write, original)
+            && !self.has_superseded_cell(write, original)
         {
             self.scratch.database.record_write(script.clone(), write.mode)?;
             self.apply_last_write()?;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::{
-    Result, TransactionId, count_message_bytes,
+    ErrorKind, Result, TransactionId, count_message_bytes,
     script::{
         AssignedRowid, ChangeSource, RowChange, RowChangeKind, Script, Statement, StatementRecord,
         TableExpectation, Value, is_placeholder, tokens::tokenize,
@@ -93,14 +93,54 @@ fn restore_inserted_values(change: &mut RowChange, statement: &Statement) -> Opt
     })
 }
 
+fn has_name(sql: &str, name: &str) -> bool {
+    let mut words = tokenize(sql).map(|it| it.text.trim_matches(['"', '`', '[', ']']));
+    words.any(|word| word.eq_ignore_ascii_case(name))
+}
+
 /// Removes the unchanged columns that `sql` does not name. A recording also lists those that a
 /// trigger assigns.
 fn remove_unassigned_columns(change: &mut RowChange, sql: &str) {
-    let is_named = |name: &str| {
-        let mut words = tokenize(sql).map(|it| it.text.trim_matches(['"', '`', '[', ']']));
-        words.any(|word| word.eq_ignore_ascii_case(name))
-    };
-    change.columns.retain(|(name, old, new)| old != new || is_named(name));
+    change.columns.retain(|(name, old, new)| old != new || has_name(sql, name));
+}
+
+/// Removes from the inserts of `script` the columns that have been dropped or renamed since, if the
+/// statement has left them NULL or to their defaults.
+fn remove_dropped_columns(scratch: &mut Scratch, script: &mut Script) -> Result<()> {
+    let (mut tables, mut dropped_names) = (BTreeMap::new(), BTreeMap::new());
+    let inserts = script.write_set.row_changes.iter_mut();
+    for change in inserts.filter(|change| change.kind == RowChangeKind::Insert) {
+        let Some(Statement { sql, .. }) = script.statements.get(change.statement_index as usize)
+        else {
+            continue;
+        };
+        if !tables.contains_key(&change.table) {
+            let names = match scratch.list_columns(&change.table) {
+                Err(error) if error.kind == ErrorKind::NotResident => return Ok(()),
+                names => names?,
+            };
+            tables.insert(change.table.clone(), names);
+        }
+        let names: &[String] = &tables[&change.table];
+        let (dropped, has_column_list) =
+            dropped_names.entry(change.statement_index).or_insert_with(|| {
+                let is_dropped = |name: &String| {
+                    !names.is_empty()
+                        && names.iter().all(|it| !it.eq_ignore_ascii_case(name))
+                        && !has_name(sql, name)
+                };
+                let tokens = tokenize(sql).skip_while(|token| !token.is_keyword("INTO"));
+                let mut head = tokens.take_while(|it| {
+                    !["VALUES", "SELECT", "WITH"].iter().any(|word| it.is_keyword(word))
+                });
+                let dropped = change.columns.iter().map(|cell| cell.0.clone()).filter(is_dropped);
+                (Vec::from_iter(dropped), head.any(|it| it.text == "(" || it.is_keyword("DEFAULT")))
+            });
+        change.columns.retain(|(name, _, new)| {
+            !(dropped.contains(name) && (*has_column_list || *new == Value::Null))
+        });
+    }
+    Ok(())
 }
 
 /// Puts the large `parameters` back into `change`. Returns whether it has found all of them.
@@ -166,6 +206,10 @@ impl Recording {
         let mut script = scratch.database.load_script(id)?;
         if script.write_set.details.statements.is_empty() {
             apply_real_affinity(scratch, &mut script)?;
+        }
+        // A write that changes the schema itself may add a column before its insert.
+        if script.write_set.has_all_row_changes {
+            remove_dropped_columns(scratch, &mut script)?;
         }
         Ok(Self::new(script))
     }

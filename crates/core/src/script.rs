@@ -156,6 +156,19 @@ impl Script {
         }
     }
 
+    /// Returns whether all its statements are DDL that copies no rows.
+    pub fn has_only_definitions(&self) -> bool {
+        self.statements.iter().all(|statement| {
+            let tokens = || tokens::tokenize(&statement.sql);
+            let is_copy = tokens().take(3).any(|token| token.is_keyword("TABLE"))
+                && tokens().any(|token| token.is_keyword("SELECT"));
+            let is_ddl = |first: tokens::Token| {
+                ["CREATE", "ALTER", "DROP"].iter().any(|it| first.is_keyword(it))
+            };
+            tokens().next().is_some_and(is_ddl) && !is_copy
+        })
+    }
+
     /// Returns whether SQLite's own rule assigns some of its rowids. On a later snapshot, such a rowid
     /// may belong to an unrelated row.
     pub fn has_provisional_rowids(&self) -> bool {

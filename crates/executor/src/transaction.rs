@@ -22,6 +22,7 @@ use crate::statement::Location;
 use crate::tracker::ChangeTracker;
 use crate::{Execution, RunMode, RunOptions, Sandbox};
 
+mod column_list;
 mod orphans;
 mod policy;
 mod settings;

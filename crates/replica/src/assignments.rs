@@ -8,8 +8,12 @@
 //! known may have assigned every column that its SQL can write.
 
 mod expressions;
+mod triggers;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 pub use expressions::Dependence;
 use expressions::SetClauses;
@@ -21,6 +25,7 @@ use lazypage_core::{
     },
 };
 use serde::{Deserialize, Serialize};
+pub use triggers::{TriggerAssignments, TriggerValue};
 
 use crate::{OutboxEntry, ReplicaState, WriteMode, find_native_rowid, ledger::Change};
 
@@ -28,6 +33,8 @@ use crate::{OutboxEntry, ReplicaState, WriteMode, find_native_rowid, ledger::Cha
 const MAX_CELL_COUNT: usize = 65_536;
 /// Above this many failed entries, every write counts as overlapping one of them.
 const MAX_COMPARED_ENTRY_COUNT: usize = 64;
+/// In [`Assignments::changed_sources`], it stands for a write whose accesses are not listed.
+const ANY_TABLE: TableAccess = ([0; 4], TablePart::ParentRows);
 
 fn hash_encoding(value: &impl Serialize) -> u64 {
     let bytes = postcard::to_stdvec(value).expect("serializing to a vector cannot fail");
@@ -44,6 +51,12 @@ pub fn compute_cell_hash(table: &str, key: &[(String, Value)], column: &str) -> 
 /// Returns the hash that stands for a modification of the cell with this [`compute_cell_hash`].
 pub fn compute_modification_hash(cell_hash: u64) -> u64 {
     !cell_hash
+}
+
+/// Returns the hash that stands for a trigger's change of the cell with this [`compute_cell_hash`].
+/// Only the schema shows whether that is an assignment or a modification.
+pub fn compute_trigger_hash(cell_hash: u64) -> u64 {
+    cell_hash ^ 1
 }
 
 /// Finds the [`Dependence`] of the cells that one script updates. It parses each statement once.
@@ -69,7 +82,8 @@ impl<'a> ScriptDependences<'a> {
     }
 
     /// Returns the hash under which `cell` of `change` counts against older writes: that of the cell,
-    /// that of its modification, or none if the write has only kept the current value.
+    /// that of its modification or of a trigger's change, or none if the write has only kept the
+    /// current value.
     pub fn find_assignment_hash(
         &mut self,
         change: &RowChange,
@@ -77,13 +91,18 @@ impl<'a> ScriptDependences<'a> {
         accesses: &ScriptAccesses,
     ) -> Option<u64> {
         let hash = compute_cell_hash(&change.table, &change.key, name);
+        if change.source == ChangeSource::Trigger && !name.is_empty() {
+            return Some(compute_trigger_hash(hash));
+        }
         let may_be_read = || accesses.may_read_column(hash_name(&change.table), hash_name(name));
         match self.find_dependence(change, name) {
             Dependence::Independent => Some(hash),
-            Dependence::Possible if !may_be_read() => Some(hash),
+            Dependence::Possible | Dependence::Queried if !may_be_read() => Some(hash),
             _ if old == new => None,
             Dependence::Fallback => Some(hash),
-            Dependence::Possible | Dependence::Certain => Some(compute_modification_hash(hash)),
+            Dependence::Possible | Dependence::Queried | Dependence::Certain => {
+                Some(compute_modification_hash(hash))
+            }
         }
     }
 }
@@ -119,6 +138,12 @@ fn create_write_accesses(written: impl IntoIterator<Item = TableAccess>) -> Scri
         list.extend(written);
     }
     accesses
+}
+
+/// Returns the accesses of a write that changes the same existing rows as one with `accesses`.
+fn remove_new_rows(accesses: &ScriptAccesses) -> ScriptAccesses {
+    let ScriptAccesses::Listed { written, .. } = accesses else { return accesses.clone() };
+    create_write_accesses(written.iter().copied().filter(|(_, part)| *part != TablePart::NewRows))
 }
 
 /// Returns whether writes with the accesses `left` and `right` can write the same column.
@@ -157,13 +182,14 @@ pub(crate) struct Assignments {
     unlisted_parts: BTreeMap<TableAccess, WriteOrder>,
     /// The last write with such changes in unknown tables.
     unlisted_write: WriteOrder,
+    /// What the writes that may have changed the source of a failed copy can change.
+    changed_sources: BTreeMap<TableAccess, WriteOrder>,
 }
 
 impl Assignments {
     /// Adds the assignments of `entry`, which has `script`.
     fn add_write(&mut self, entry: &OutboxEntry, script: Option<&Script>) {
-        let order =
-            WriteOrder { first_sequence: entry.get_first_sequence(), sequence: entry.sequence };
+        let order = entry.get_order();
         let Some(script) = script.filter(|script| has_all_primary_changes(script)) else {
             let ScriptAccesses::Listed { written, .. } = &entry.accesses else {
                 return self.unlisted_write.advance_to(order);
@@ -218,6 +244,7 @@ impl Assignments {
         added.cells.into_iter().for_each(|(hash, cell)| self.add_cell(hash, cell));
         merge_parts(&mut self.columns, added.columns);
         merge_parts(&mut self.unlisted_parts, added.unlisted_parts);
+        merge_parts(&mut self.changed_sources, added.changed_sources);
         self.unlisted_write.advance_to(added.unlisted_write);
         if self.cells.len() <= MAX_CELL_COUNT {
             return;
@@ -237,13 +264,16 @@ pub struct NewerAssignments {
     assignments: Arc<Assignments>,
     /// Only the writes that follow it count.
     order: WriteOrder,
+    /// See [`OutboxEntry::has_untracked_successors`].
+    pub is_incomplete: bool,
 }
 
 impl NewerAssignments {
     /// Selects those of `assignments` that are newer than `entry`.
     pub(crate) fn new(assignments: &Arc<Assignments>, entry: &OutboxEntry) -> Self {
         let (first_sequence, sequence) = (entry.get_first_sequence(), entry.resolved_sequence);
-        Self { assignments: assignments.clone(), order: WriteOrder { first_sequence, sequence } }
+        let (assignments, order) = (assignments.clone(), WriteOrder { first_sequence, sequence });
+        Self { assignments, order, is_incomplete: entry.has_untracked_successors }
     }
 
     fn find_value_hash(&self, cell_hash: u64) -> Option<u64> {
@@ -277,43 +307,79 @@ impl NewerAssignments {
         self.overlaps_unlisted_changes(&create_write_accesses([access]))
     }
 
-    /// Returns whether an unchanged retry of `entry`, which has `script`, can replace one of them.
-    fn may_be_replaced_by(&self, entry: &OutboxEntry, script: &Script) -> bool {
-        let is_unchecked = entry.mode == WriteMode::Script;
-        let is_replaced = |change: &RowChange| {
-            iterate_assigned_cells(change).any(|(name, old, _)| {
-                let hash = compute_cell_hash(&change.table, &change.key, name);
-                // The server refuses a checked write unless the cell has the value `old`.
-                let hashes = [hash, compute_modification_hash(hash)].into_iter();
-                hashes.filter_map(|hash| self.find_value_hash(hash)).any(|value_hash| {
-                    is_unchecked || value_hash == hash_encoding(&old.to_abbreviated())
-                })
-            })
-        };
-        let changes = script.write_set.iterate_changes();
-        let mut changes = changes.filter(|it| it.source.is_primary() && has_shared_key(script, it));
-        changes.any(is_replaced)
-            || (is_unchecked && self.overlaps_unlisted_changes(&entry.accesses))
-            || (is_unchecked
-                && !has_all_primary_changes(script)
-                && self.overlaps_parts(&self.assignments.columns, &entry.accesses))
-            || (is_unchecked && self.may_be_reached_by_search(&entry.accesses))
+    /// Returns whether a newer write may have a listed cell.
+    pub fn has_cells(&self) -> bool {
+        self.assignments.columns.values().any(|order| order.follows(self.order))
     }
 
-    /// Returns whether a write with `accesses` can change one of them in a row that its recording lacks.
-    fn may_be_reached_by_search(&self, accesses: &ScriptAccesses) -> bool {
-        let columns = &self.assignments.columns;
-        let (ScriptAccesses::Listed { written, .. }, Some((searched, _))) =
-            (accesses, accesses.get_inputs())
-        else {
-            return self.overlaps_parts(columns, accesses);
+    /// Iterates over the hashes of the values that newer writes have left in column `name` of `change`.
+    fn iterate_value_hashes(&self, change: &RowChange, name: &str) -> impl Iterator<Item = u64> {
+        let hash = compute_cell_hash(&change.table, &change.key, name);
+        let hashes = [hash, compute_modification_hash(hash), compute_trigger_hash(hash)];
+        hashes.into_iter().filter_map(|hash| self.find_value_hash(hash))
+    }
+
+    /// Returns whether a newer write has stored the old value of `cell`. The server refuses a `checked`
+    /// write with `change` for any other value.
+    pub fn has_old_value(
+        &self,
+        change: &RowChange,
+        (name, old, _): &(String, Value, Value),
+    ) -> bool {
+        self.iterate_value_hashes(change, name).any(|it| it == hash_encoding(&old.to_abbreviated()))
+    }
+
+    /// Returns whether an unchanged retry of `entry`, which has `script`, can replace one of them.
+    fn may_be_replaced_by(&self, entry: &OutboxEntry, script: &Script) -> bool {
+        let (is_unchecked, accesses) = (entry.mode == WriteMode::Script, &entry.accesses);
+        let is_replaced = |change: &RowChange| {
+            iterate_assigned_cells(change).any(|cell| match is_unchecked {
+                true => self.iterate_value_hashes(change, &cell.0).next().is_some(),
+                false => self.has_old_value(change, cell),
+            })
         };
-        let changed = written.iter().copied().filter(|(_, part)| *part != TablePart::NewRows);
-        !searched.is_empty() && self.overlaps_parts(columns, &create_write_accesses(changed))
+        let mut changes =
+            script.write_set.iterate_changes().filter(|it| has_shared_key(script, it));
+        let changed = remove_new_rows(accesses);
+        let may_change_rows = may_write_same_column(&changed, &changed);
+        changes.any(is_replaced)
+            || (is_unchecked
+                && may_change_rows
+                && (self.is_incomplete
+                    || self.overlaps_unlisted_changes(&changed)
+                    || ((!has_all_primary_changes(script) || accesses.may_search())
+                        && self.overlaps_parts(&self.assignments.columns, &changed))))
+    }
+
+    /// Returns whether another commit can make `script`, which has `accesses` and no expectations,
+    /// replace one of them in a row that its run on the device leaves alone.
+    pub fn may_be_reached_by_search(&self, script: &Script, accesses: &ScriptAccesses) -> bool {
+        let mut changed = remove_new_rows(accesses);
+        if let ScriptAccesses::Listed { written, .. } = &mut changed {
+            // An expression that reads its own column builds on the newer value.
+            let (mut relative, mut replaced) = (BTreeSet::new(), BTreeSet::new());
+            for statement in &script.statements {
+                for (name, dependence) in SetClauses::parse_sql(&statement.sql).iterate_columns() {
+                    let is_relative = *dependence == Dependence::Certain;
+                    let columns = if is_relative { &mut relative } else { &mut replaced };
+                    columns.insert(TablePart::Column(hash_name(name)));
+                }
+            }
+            written.retain(|(_, part)| !relative.contains(part) || replaced.contains(part));
+        }
+        accesses.may_search()
+            && may_write_same_column(&changed, &changed)
+            && (self.is_incomplete
+                || self.overlaps_unlisted_changes(&changed)
+                || self.overlaps_parts(&self.assignments.columns, &changed))
     }
 }
 
 impl OutboxEntry {
+    fn get_order(&self) -> WriteOrder {
+        WriteOrder { first_sequence: self.get_first_sequence(), sequence: self.sequence }
+    }
+
     /// Returns whether it is a queued retry that no resolution has compared with the newer writes. It
     /// can fail again, and so counts as failed here.
     pub(crate) fn is_unresolved_retry(&self) -> bool {
@@ -330,9 +396,18 @@ impl OutboxEntry {
 impl ReplicaState {
     /// Returns whether `entry` can write a column that an older failed write can write.
     fn may_supersede_failed_write(&self, entry: &OutboxEntry) -> bool {
+        self.may_follow_failed_write(entry, |failed| may_write_same_column(failed, &entry.accesses))
+    }
+
+    /// Returns whether `entry` may be newer than a failed write for whose accesses `is_relevant`.
+    fn may_follow_failed_write(
+        &self,
+        entry: &OutboxEntry,
+        is_relevant: impl Fn(&ScriptAccesses) -> bool,
+    ) -> bool {
         let is_superseded = |failed: &OutboxEntry| {
             failed.get_first_sequence() < entry.get_first_sequence()
-                && may_write_same_column(&failed.accesses, &entry.accesses)
+                && is_relevant(&failed.accesses)
         };
         let entries = &self.ledger.entries;
         let retries = &entries.get_index().unresolved_retries;
@@ -371,15 +446,64 @@ impl ReplicaState {
             if self.ledger.assignments != Assignments::default() {
                 self.ledger.append_change(Change::AssignmentsCleared);
             }
-        } else if !applied.is_independent_of_failed_writes()
-            && self.may_supersede_failed_write(applied)
-        {
+            return;
+        }
+        let mut assignments = Assignments::default();
+        if !applied.is_independent_of_failed_writes() && self.may_supersede_failed_write(applied) {
             // The changes of a script that cannot be read count as unlisted.
             let script = self.load_script_skeleton(applied).ok().flatten();
-            let mut assignments = Assignments::default();
             assignments.add_write(applied, script.as_ref());
+        }
+        let changes_source = |failed: &_| applied.accesses.may_change_inputs_of(failed, false);
+        if self.may_follow_failed_write(applied, changes_source) {
+            let parts = match remove_new_rows(&applied.accesses) {
+                ScriptAccesses::Listed { written, .. } => written,
+                _ => vec![ANY_TABLE],
+            };
+            assignments
+                .changed_sources
+                .extend(parts.into_iter().map(|it| (it, applied.get_order())));
+        }
+        if assignments != Assignments::default() {
             self.ledger.append_change(Change::CellsAssigned(Box::new(assignments)));
         }
+    }
+
+    /// Returns whether a newer write than the failed `entry` may have changed the rows that it copies.
+    pub(crate) fn has_changed_source(&self, entry: &OutboxEntry) -> bool {
+        let is_newer = |order: &WriteOrder| order.first_sequence > entry.get_first_sequence();
+        let stored = self.ledger.assignments.changed_sources.iter().filter(|it| is_newer(it.1));
+        let stored = stored.map(|(part, _)| match *part {
+            ANY_TABLE => ScriptAccesses::AnyRows,
+            part => create_write_accesses([part]),
+        });
+        let queued = self.iterate_live_entries().filter(|it| is_newer(&it.get_order()));
+        let changes_source =
+            |newer: &ScriptAccesses| newer.may_change_inputs_of(&entry.accesses, false);
+        entry.has_untracked_successors
+            || stored.into_iter().any(|accesses| changes_source(&accesses))
+            || queued.into_iter().any(|newer| changes_source(&newer.accesses))
+    }
+
+    /// Marks the failed entries of a replica whose earlier release has stored no assignments.
+    pub(crate) fn mark_untracked_successors(&mut self) {
+        if self.ledger.tracks_assignments {
+            return;
+        }
+        // Every higher sequence belongs to an entry that has not been applied.
+        let mut last_sequence = self.get_next_sequence() - 1;
+        for entry in self.iterate_entries().rev().filter(|it| it.get_applied_lsn().is_none()) {
+            last_sequence -= u64::from(entry.sequence == last_sequence);
+        }
+        let is_affected = |entry: &&OutboxEntry| match entry.is_retry {
+            true => entry.get_applied_lsn().is_none(),
+            false => !entry.is_live() && entry.sequence < last_sequence,
+        };
+        for entry in Vec::from_iter(self.iterate_entries().filter(is_affected).cloned()) {
+            let marked = OutboxEntry { has_untracked_successors: true, ..entry };
+            self.ledger.append_change(Change::EntryStored(Box::new(marked)));
+        }
+        self.ledger.append_change(Change::AssignmentTrackingStarted);
     }
 
     /// Returns the stored assignments, and those of the queued writes that may supersede a failed one.
@@ -401,7 +525,7 @@ impl ReplicaState {
         assignments: &Arc<Assignments>,
     ) -> Result<()> {
         let entry = self.get_entry(id)?;
-        if **assignments == Assignments::default() {
+        if **assignments == Assignments::default() && !entry.has_untracked_successors {
             return Ok(());
         }
         let script = self.load_script_skeleton(entry)?.unwrap_or_default();

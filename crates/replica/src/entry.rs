@@ -139,6 +139,11 @@ pub struct OutboxEntry {
     pub(crate) resolved_sequence: u64,
     /// Whether it was sent without its keys, while an older write that it may supersede had failed.
     pub(crate) is_sent_after_failure: bool,
+    /// Whether release 0.4.0 or earlier may have applied newer writes since it failed. Their assignments
+    /// are not known.
+    pub(crate) has_untracked_successors: bool,
+    /// Whether it is a force that has kept the expectations of its copies. The next force drops them.
+    pub(crate) is_guarded_force: bool,
     /// Whether its run on the device has recorded everything but the values of parent rows. It only saves
     /// a sync, and so is not stored.
     #[serde(skip)]
@@ -201,6 +206,8 @@ impl OutboxEntry {
             first_sequence: 0,
             resolved_sequence: 0,
             is_sent_after_failure: false,
+            has_untracked_successors: false,
+            is_guarded_force: false,
             lacks_only_parents: false,
             new_script: None,
             successor_token: None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::{
     Error, ErrorKind, Lsn, Result, TransactionId, bail,
     script::{
-        Conflict, ReuseCheck, RowBasis, RowChange, RowChangeKind, Script, Value,
+        Conflict, ReuseCheck, RowBasis, RowChange, RowChangeKind, Script, ScriptAccesses, Value,
         write_set::compute_rowid_key,
     },
 };
@@ -55,6 +55,8 @@ pub struct FailedWrite {
     pub first_sequence: u64,
     /// What later writes of the device have assigned, apart from the failed ones.
     pub newer_assignments: NewerAssignments,
+    /// What its SQL can read and write.
+    pub accesses: ScriptAccesses,
 }
 
 impl FailedWrite {
@@ -142,12 +144,11 @@ impl ReplicaState {
         self.describe_failed_entries(entries, refused_ids)
     }
 
-    /// Returns the failed write `id`, if it is a `script` write whose retry may replace a newer value.
-    /// Only its run on the device can then rule that out.
+    /// Returns the failed write `id`, if its retry may replace a newer value. Only the schema, and for a
+    /// `script` write a run on the device, can then rule that out.
     pub fn find_possibly_superseded_write(&self, id: TransactionId) -> Result<Option<FailedWrite>> {
         let entry = self.get_entry(id)?;
-        if entry.mode != WriteMode::Script
-            || entry.get_error().is_none()
+        if entry.get_error().is_none()
             || self.check_not_superseded(id, &self.collect_assignments()?).is_ok()
         {
             return Ok(None);
@@ -218,6 +219,7 @@ impl ReplicaState {
                 edited_tables: edited_tables.remove(&entry.sequence),
                 first_sequence: entry.get_first_sequence(),
                 newer_assignments: NewerAssignments::new(&assignments, entry),
+                accesses: entry.accesses.clone(),
             })
         };
         entries.into_iter().map(describe).collect()

@@ -79,6 +79,8 @@ pub(crate) struct Content {
     pub assignments: Assignments,
     /// The replica was reset, and no report has told the application.
     pub has_unreported_reset: bool,
+    /// False until the first opening by a release that stores `assignments`.
+    pub tracks_assignments: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -127,12 +129,15 @@ pub(crate) enum Change {
     AssignmentsCleared,
     /// Sets [`Content::has_unreported_reset`].
     ResetReportDue(bool),
+    /// Sets [`Content::tracks_assignments`].
+    AssignmentTrackingStarted,
 }
 
 impl Content {
     pub fn apply_change(&mut self, change: Change) {
         match change {
             Change::Bound(identity) => self.identity = Some(identity),
+            Change::AssignmentTrackingStarted => self.tracks_assignments = true,
             Change::ResetDue => self.is_reset_due = true,
             Change::ResetReportDue(is_due) => self.has_unreported_reset = is_due,
             Change::Reset => {
@@ -298,7 +303,8 @@ impl Ledger {
     pub fn open(store: &dyn DeviceStore, volume_name: &str) -> Result<(Self, bool)> {
         let (mut journal, stored) = Journal::open(store, "state", decode_content)?;
         let (content, is_converted) = stored?.unwrap_or_else(|| {
-            (Content { volume_name: volume_name.to_owned(), ..Content::default() }, false)
+            let volume_name = volume_name.to_owned();
+            (Content { volume_name, tracks_assignments: true, ..Content::default() }, false)
         });
         if content.volume_name != volume_name {
             let owner = &content.volume_name;

@@ -50,8 +50,8 @@ mod window;
 mod working_set;
 
 pub use assignments::{
-    Dependence, NewerAssignments, ScriptDependences, compute_cell_hash, compute_modification_hash,
-    iterate_assigned_cells,
+    Dependence, NewerAssignments, ScriptDependences, TriggerAssignments, TriggerValue,
+    compute_cell_hash, compute_modification_hash, compute_trigger_hash, iterate_assigned_cells,
 };
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};

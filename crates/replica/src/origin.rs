@@ -4,6 +4,8 @@
 //! the write was first queued. So each request for a write carries that date: a retry, a cancellation
 //! and a lookup too.
 
+use std::collections::HashSet;
+
 use lazypage_core::{
     Lsn, TransactionId,
     wire::{MAX_RETRYABLE_WRITE_COUNT, WriteAge, WriteRef},
@@ -57,14 +59,22 @@ impl OutboxEntry {
 impl ReplicaState {
     /// Returns the writes whose retries a sync must look up. The servers add those of `sent_ids`
     /// that they refuse. Writes beyond the limit count as retried.
-    pub(crate) fn list_retryable_writes(&mut self, sent_ids: &[TransactionId]) -> Vec<WriteRef> {
+    pub(crate) fn list_retryable_writes(
+        &mut self,
+        sent_ids: &[TransactionId],
+        in_flight: &HashSet<TransactionId>,
+    ) -> Vec<WriteRef> {
         let entries = &self.ledger.entries;
         let failed = entries.select_entries(entries.get_index().failed.iter());
-        // A copy has every entry that was stored at the opening, and may already know its refusal.
-        let undecided = self
-            .iterate_undecided_entries()
-            .take_while(|entry| entry.sequence < self.first_new_sequence)
-            .filter(|entry| !sent_ids.contains(&entry.get_id()));
+        // A copy may already know the refusal of an entry that was stored at the opening, or that is in
+        // flight. The refusal of a claimed entry removes it, so this replica never retries that one.
+        let is_new = |entry: &&OutboxEntry| entry.sequence >= self.first_new_sequence;
+        let unclaimed = in_flight.iter().filter(|id| !self.is_claimed(**id));
+        let unclaimed = unclaimed.filter_map(|id| self.find_entry(*id)).filter(is_new);
+        let mut unclaimed = Vec::from_iter(unclaimed.filter(|entry| entry.is_undecided()));
+        unclaimed.sort_unstable_by_key(|entry| entry.sequence);
+        let stored = self.iterate_undecided_entries().take_while(|entry| !is_new(entry));
+        let undecided = stored.chain(unclaimed).filter(|entry| !sent_ids.contains(&entry.get_id()));
         let mut references = failed.chain(undecided).map(|entry| entry.reference);
         let listed = references.by_ref().take(MAX_RETRYABLE_WRITE_COUNT).collect();
         let unlisted_ids = references.map(|reference| reference.id).collect();

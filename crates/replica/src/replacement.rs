@@ -43,6 +43,22 @@ pub struct ResolvedWrites {
     pub is_renumbered: bool,
 }
 
+impl OutboxEntry {
+    /// Returns the check of a new recording in `mode` that replaces this entry, and has `recorded`.
+    pub(crate) fn select_reuse_check(&self, recorded: ReuseCheck, mode: WriteMode) -> ReuseCheck {
+        match recorded {
+            // A write from another volume keeps its stricter check.
+            _ if self.reference.created_lsn.is_none() => ReuseCheck::Always,
+            ReuseCheck::SinceBase | ReuseCheck::AfterOwnAssignments(_)
+                if mode == WriteMode::Checked =>
+            {
+                ReuseCheck::RefuseListed
+            }
+            _ => recorded,
+        }
+    }
+}
+
 impl ReplicaState {
     /// Queues the writes of `resolved` again, last. After a failure or a crash, none is replaced.
     pub fn apply_resolution(&mut self, resolved: ResolvedWrites) -> Result<()> {
@@ -168,17 +184,7 @@ impl ReplicaState {
         (entry.is_recorded, entry.state) = (state == EntryState::Queued, state);
         (entry.is_rewritten, entry.is_background) = (!entry.is_recorded, previous.is_background);
         entry.resolved_sequence = previous.sequence;
-        // A write from another volume keeps its stricter check.
-        if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
-            script.reuse_check = ReuseCheck::Always;
-        } else if mode == WriteMode::Checked
-            && matches!(
-                script.reuse_check,
-                ReuseCheck::SinceBase | ReuseCheck::AfterOwnAssignments(_)
-            )
-        {
-            script.reuse_check = ReuseCheck::RefuseListed;
-        }
+        script.reuse_check = previous.select_reuse_check(script.reuse_check, mode);
         entry.set_script(Arc::new(script));
         self.replace_entry(id, entry, false)
     }

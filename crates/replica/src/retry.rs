@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, bail,
-    script::{ReuseCheck, ScriptAccesses},
+    script::{ReuseCheck, Script, ScriptAccesses, Statement, tokens::tokenize},
     wire::WriteRef,
 };
 pub use void_rowids::find_value_integers;
@@ -35,6 +35,16 @@ impl OutboxEntry {
             && self.get_error().is_some_and(|error| error.kind == ErrorKind::SnapshotExpired)
             && !self.lacks_expectations()
     }
+}
+
+/// Returns whether the recorded `statement` has stored or bound values that a query has read.
+fn is_copy(statement: &Statement) -> bool {
+    let is_used = |tables: &[_]| !tables.is_empty() || !statement.bind.is_empty();
+    statement.expect.as_ref().is_some_and(|expectation| is_used(&expectation.tables))
+        && tokenize(&statement.sql)
+            .skip(1)
+            .any(|it| it.is_keyword("SELECT") || it.is_keyword("FROM"))
+        && !tokenize(&statement.sql).next().is_some_and(|token| token.is_keyword("DELETE"))
 }
 
 impl ReplicaState {
@@ -108,11 +118,28 @@ impl ReplicaState {
                         statement.expect.as_ref().is_none_or(|it| it.tables.is_empty());
                 }
             }
-            match self.is_native_rowid_named(id, script)? {
-                true => keep_only_insert_expectations(script),
-                false => script.clear_expectations(),
+            // Without its expectation, such a copy would store nothing of rows that only it still has.
+            retry.is_guarded_force = entry.mode != WriteMode::Script
+                && entry.is_recorded
+                && !entry.is_guarded_force
+                && script.statements.iter().any(is_copy)
+                && self.has_changed_source(entry);
+            let is_kept = |statement: &Statement| retry.is_guarded_force && is_copy(statement);
+            if self.is_native_rowid_named(id, script)? {
+                keep_only_insert_expectations(script, is_kept);
+            } else if retry.is_guarded_force {
+                script
+                    .statements
+                    .iter_mut()
+                    .filter(|it| !is_kept(it))
+                    .for_each(|it| it.expect = None);
+                script.based_on = None;
+            } else {
+                script.clear_expectations();
             }
-            (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
+            retry.mode =
+                if retry.is_guarded_force { WriteMode::Checked } else { WriteMode::Script };
+            (retry.pages, retry.is_recorded) = (None, retry.is_guarded_force);
             (retry.requires_earlier_writes, retry.void_rowid) = (false, None);
             retry.is_rewritten = false;
             return Ok(retry);
@@ -187,9 +214,21 @@ impl ReplicaState {
         blocked.into_iter().map(OutboxEntry::get_id).collect()
     }
 
-    /// Queues the failed entry `id` again, last, and returns its id.
-    fn requeue_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
-        let retry = self.build_retry(id, is_forced)?;
+    /// Queues the failed entry `id` again, last, and returns its id. With a `recording` of its SQL, it
+    /// becomes a `checked` write.
+    fn requeue_entry(
+        &mut self,
+        id: TransactionId,
+        is_forced: bool,
+        recording: Option<Script>,
+    ) -> Result<TransactionId> {
+        let mut retry = self.build_retry(id, is_forced)?;
+        if let Some(mut script) = recording {
+            (retry.mode, retry.is_recorded) = (WriteMode::Checked, true);
+            let previous = self.get_entry(id)?;
+            script.reuse_check = previous.select_reuse_check(script.reuse_check, retry.mode);
+            retry.set_script(Arc::new(script));
+        }
         let retry_id = retry.get_id();
         self.move_entries_to_end(&[id]);
         self.replace_entry(id, retry, is_forced)?;
@@ -204,14 +243,16 @@ impl ReplicaState {
         if !is_forced && self.get_entry(id)?.get_error().is_some() {
             self.check_not_superseded(id, &self.collect_assignments()?)?;
         }
-        self.retry_verified_entry(id, is_forced)
+        self.retry_verified_entry(id, is_forced, None)
     }
 
-    /// Like [`Self::retry_entry`], for an entry that is known not to replace a newer value.
+    /// Like [`Self::retry_entry`], for an entry that is known not to replace a newer value. If
+    /// that is known only for one run of it, `recording` has the expectations of that run.
     pub fn retry_verified_entry(
         &mut self,
         id: TransactionId,
         is_forced: bool,
+        recording: Option<Script>,
     ) -> Result<TransactionId> {
         if self.get_entry(id)?.get_error().is_none() {
             bail!(InvalidArgument, "write {id} has not been refused");
@@ -223,7 +264,7 @@ impl ReplicaState {
             if is_forced {
                 state.withdraw_resolved_dependents(id)?;
             }
-            let retry_id = state.requeue_entry(id, is_forced)?;
+            let retry_id = state.requeue_entry(id, is_forced, recording)?;
             blocked_ids
                 .into_iter()
                 .try_for_each(|id| state.release_entry(id, Some(&assignments)))?;
@@ -270,6 +311,6 @@ impl ReplicaState {
     /// returns its new id. The entries that it blocked stay blocked, since that has been reported.
     pub fn retry_if_refusal_is_obsolete(&mut self, id: TransactionId) -> Option<TransactionId> {
         self.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
-        self.requeue_entry(id, false).ok()
+        self.requeue_entry(id, false, None).ok()
     }
 }

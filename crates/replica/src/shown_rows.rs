@@ -31,6 +31,8 @@ pub(crate) struct NamedValues {
     pub keys: Vec<u64>,
     pub fragments: Vec<u32>,
     has_rowid_token: bool,
+    /// See [`Script::measure_stated_values`].
+    max_value_length: usize,
 }
 
 impl NamedValues {
@@ -46,7 +48,9 @@ impl NamedValues {
         let rowid_hashes = ["rowid", "_rowid_", "oid"].map(hash_name);
         let mut name_hashes = [script, &reads].into_iter().flat_map(iterate_name_hashes);
         let has_rowid_token = name_hashes.any(|hash| rowid_hashes.contains(&hash));
-        Self { integers: collect_stated_integers(script), keys, fragments, has_rowid_token }
+        let max_value_length = script.measure_stated_values().max(reads.measure_stated_values());
+        let integers = collect_stated_integers(script);
+        Self { integers, keys, fragments, has_rowid_token, max_value_length }
     }
 
     /// Returns whether `later`, which has these values, contains the name of `row`.
@@ -58,6 +62,11 @@ impl NamedValues {
             RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
             RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
             RowName::UnlistedRandomKeys => true,
+            RowName::UnlistedLongKeys(length) => {
+                self.max_value_length >= length as usize
+                    || later.has_large_parameters()
+                    || later.accesses.may_access_table(row.table)
+            }
             RowName::UnlistedCopies(column) | RowName::RandomKeyPart(column) => {
                 later.accesses.may_read_column(row.table, column)
             }

@@ -89,6 +89,7 @@ impl ReplicaState {
         for id in failed.map(|entry| entry.get_id()).collect::<Vec<_>>() {
             state.cancel_dependents(id);
         }
+        state.mark_untracked_successors();
         state.retain_spilled_pages();
         state.reclaim_space();
         Ok(state)

@@ -43,6 +43,7 @@ impl VoidValues {
             }
             RowName::UnlistedRandomKeys
             | RowName::UnlistedCopies(_)
+            | RowName::UnlistedLongKeys(_)
             | RowName::RandomKeyPart(_) => None,
         }
     }

@@ -1,5 +1,6 @@
 """Input: with release 0.4.0, a device's edit of a status is refused, and the device commits a newer status. The device is
-upgraded, and keeps mine. In the control, it commits the newer status after the upgrade.
+upgraded, and keeps mine. In the control, it commits the newer status after the upgrade. After an unrelated commit
+with release 0.4.0, mine must store the older status.
 Expected: the newer status stays, or mine fails. Only a force or a supplied value replaces it (resolve-conflicts.md).
 Fault: the replica has no stored assignments, which counts as having made none. Mine stores the older status.
 """
@@ -33,9 +34,10 @@ with client.open_replica(volume, directory) as replica:
 cluster = Cluster("--shards", 1)
 package_directory = get_release_directory().with_name("release-0.4.0") / "packages"
 assert package_directory.is_dir(), package_directory
-for name, earlier_writes, later_writes in (
-    ("control: after the upgrade", [], [NEWER_SQL]),
-    ("before the upgrade", [NEWER_SQL], []),
+for name, earlier_writes, later_writes, expected in (
+    ("control: after the upgrade", [], [NEWER_SQL], "newer"),
+    ("before the upgrade", [NEWER_SQL], [], "newer"),
+    ("an unrelated commit", ["INSERT INTO job VALUES (2, 'open')"], [], "older"),
 ):
     volume, directory = cluster.create_volume(SETUP_SQL), cluster.create_path()
     subprocess.run(
@@ -50,6 +52,6 @@ for name, earlier_writes, later_writes in (
     [conflict] = device.list_conflicts()
     capture_error(device.resolve_conflict, conflict, "mine")
     device.sync()
-    rows = cluster.read_committed_rows(volume, "SELECT status FROM job")
-    check_result(name, rows == [("newer",)], rows)
+    rows = cluster.read_committed_rows(volume, "SELECT status FROM job WHERE id = 1")
+    check_result(name, rows == [(expected,)], rows)
 exit_with_status()

@@ -50,10 +50,16 @@ impl FailedRecordings {
         self.accesses.get_or_insert(ScriptAccesses::EMPTY).add_accesses(accesses);
     }
 
-    /// Returns whether a write with `accesses` could reach other rows without those writes.
-    fn is_needed_by(&self, accesses: &ScriptAccesses) -> bool {
+    /// Returns whether `script`, which has `accesses`, could reach other rows without those writes.
+    fn is_needed_by(&self, script: &Script, accesses: &ScriptAccesses) -> bool {
         self.accesses.as_ref().is_some_and(|failed| {
-            accesses.may_search_writes_of(failed) || accesses.may_use_rows_stored_by(failed)
+            match *failed != ScriptAccesses::Unknown && script.has_only_definitions() {
+                // Its keys then show which of the later writes depend on it.
+                true => false,
+                false => {
+                    accesses.may_search_writes_of(failed) || accesses.may_use_rows_stored_by(failed)
+                }
+            }
         })
     }
 }
@@ -554,7 +560,7 @@ impl Session {
         };
         if entry.needs_keys()
             && !self.failed_recordings.errors.is_empty()
-            && self.failed_recordings.is_needed_by(&get_accesses())
+            && self.failed_recordings.is_needed_by(&script, &get_accesses())
         {
             self.failed_recordings.add_accesses(&get_accesses());
             return Ok(false);
@@ -619,12 +625,15 @@ impl Session {
     }
 
     /// Lists the accesses of the writes from `first_sequence` on that were queued without the schema's
-    /// pages. A cancellation blocks every write whose accesses may overlap.
+    /// pages, up to a schema change. A cancellation blocks every write whose accesses may overlap.
     fn list_missing_accesses(&mut self, first_sequence: u64) {
         let (engine, mut sequence) = (self.get_reader().engine.clone(), first_sequence - 1);
         loop {
             let shared = engine.lock();
             let Some(entry) = (shared.state.iterate_live_entries_after(sequence))
+                .take_while(|it| {
+                    it.sequence == first_sequence || it.accesses != ScriptAccesses::Unknown
+                })
                 .find(|it| it.is_queued() && it.accesses == ScriptAccesses::AnyRows)
             else {
                 return;

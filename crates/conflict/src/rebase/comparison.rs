@@ -122,19 +122,34 @@ impl Rebase<'_, '_> {
                 based_on: based_on.clone(),
                 ..self.scratch.database.load_script(write.id)?
             };
-            let recorded =
-                Recording::new(self.scratch.database.record_write(refreshed, WriteMode::Script)?);
-            if !planner.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded)) {
+            let recorded = self.scratch.database.record_write(refreshed.clone(), WriteMode::Script);
+            let recorded = Recording::new(recorded?);
+            if !planner.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded))
+                && self.list_superseded_trigger_cells(write, &recorded).is_empty()
+            {
                 self.verify_newer_values(write, &recorded)?;
                 history.add_written(&merge_listed_changes(recorded.iterate_changes()));
-                if !rebased.rows.is_empty() || recorded.script.time_zone != script.time_zone {
+                if self.choice.is_some()
+                    && let Some(checked) = self.record_if_search_can_overwrite(write, refreshed)?
+                {
+                    rebased.replacement = Replacement::Script(checked.into(), WriteMode::Checked);
+                } else if !rebased.rows.is_empty() || recorded.script.time_zone != script.time_zone
+                {
                     rebased.replacement =
                         Replacement::Script(Box::new(recorded.script), WriteMode::Script);
                 }
                 return Ok(history);
             }
         }
-        let Some(write_run) = planner.run_write(self.scratch, &based_on)? else {
+        let mut write_run = planner.run_write(self.scratch, &based_on)?;
+        let restored_rows = (write_run.iter())
+            .flat_map(|run| self.list_superseded_trigger_cells(write, &run.recorded));
+        let restored_rows = Vec::from_iter(restored_rows);
+        if !restored_rows.is_empty() {
+            planner.plan.added_statements.extend(self.build_restoring_updates(&restored_rows)?);
+            write_run = planner.run_write(self.scratch, &based_on)?;
+        }
+        let Some(write_run) = write_run else {
             history.add_recorded(&merge_listed_changes(original.iterate_changes()));
             let rows = planner.original_runs.values().flat_map(|run| &run.rows);
             rebased.rows.extend(rows.map(|(_, row)| row.clone()));
@@ -148,8 +163,9 @@ impl Rebase<'_, '_> {
             stored_cells.partition(|cell| self.history.written.contains(cell));
         let (mut recorded, mut moved) =
             (write_run.recorded.script.clone(), MovedRowids::new(&self.unused_rowids));
-        let mut is_changed =
-            write.is_rewritten || !script.write_set.details.unshown_cells.is_empty();
+        let mut is_changed = !restored_rows.is_empty()
+            || write.is_rewritten
+            || !script.write_set.details.unshown_cells.is_empty();
         // The server may have lacked an offset of the time zone, or the values of a parent.
         let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
         is_changed |= cause.is_some_and(|it| {
@@ -227,6 +243,15 @@ impl Rebase<'_, '_> {
                 }
                 let key = find_new_key(change).unwrap_or_else(|| change.key.clone());
                 own_keys.insert(encode_row_key(&change.table, &key));
+            }
+        }
+        for restored in &restored_rows {
+            let is_same_row =
+                |it: &&mut RowConflict| (&it.table, &it.key) == (&restored.table, &restored.key);
+            let columns =
+                rebased.rows.iter_mut().filter(is_same_row).flat_map(|it| &mut it.columns);
+            for column in columns.filter(|column| restored.find_column(&column.name).is_some()) {
+                column.mine = column.theirs.clone();
             }
         }
         if moved.contains_any(&write.named_rowids) {

@@ -4,15 +4,21 @@
 //! the write derives the new value from the current one. It changes a cell that a newer write has
 //! only modified if the conflict lists both values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use lazypage_core::{
     Result, error,
-    script::{RowChange, RowChangeKind, RowRole, Script, ScriptAccesses, Statement, Value},
+    script::{
+        ChangeSource, Conflict, RowChange, RowChangeKind, RowRole, Script, Statement, Value,
+        hash_name,
+    },
 };
 use lazypage_replica::{
-    Dependence, FailedWrite, ScriptDependences, WriteMode, compute_modification_hash,
-    iterate_assigned_cells,
+    Dependence, FailedWrite, ScriptDependences, TriggerAssignments, TriggerValue, WriteMode,
+    compute_modification_hash, compute_trigger_hash, iterate_assigned_cells,
 };
 
 use super::{Rebase, RebasedWrite, is_page_miss};
@@ -22,11 +28,25 @@ use crate::{
     edits::EditedRow,
     recording::{Recording, is_query},
     rewrite::{Form, Plan},
-    transitions::{find_value, merge_listed_changes},
+    transitions::{Transition, find_value, merge_listed_changes},
 };
 
 /// Beyond this many statements of one write, only its stored recording shows an increment.
 const MAX_REPEATED_STATEMENT_COUNT: usize = 64;
+
+/// The table, the key and the column of a cell.
+type Cell<'a> = (&'a str, &'a [(String, Value)], &'a str);
+
+/// What the newer writes have done to a cell that an older write changes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum NewerValue {
+    /// Nothing that the older write must keep.
+    None,
+    /// One of the two writes may build on the other's value, so the conflict lists both values.
+    Modified,
+    /// The older assignment is superseded.
+    Chosen,
+}
 
 /// The state of a rebase that decides which cells are superseded.
 #[derive(Default)]
@@ -34,6 +54,12 @@ pub(super) struct Supersession {
     /// By assignment hash: the highest [`FailedWrite::first_sequence`] of the rebased writes that assign it. A
     /// retry can have moved an older write behind them.
     first_sequences: BTreeMap<u64, u64>,
+    /// The highest [`FailedWrite::first_sequence`] of the rebased writes.
+    last_first_sequence: u64,
+    /// Empty until a write has a newer one.
+    pub triggers: Rc<TriggerAssignments>,
+    /// The cells whose new values the current write computes with a subquery that reads their columns.
+    queried_cells: BTreeSet<u64>,
     /// The cells that the current write may change even if a newer write has assigned them.
     exempt_cells: BTreeSet<u64>,
     /// The abbreviated old and new value of each cell in the stored recording of the current write.
@@ -56,8 +82,8 @@ fn is_same_increment([old, new]: [&Value; 2], [other_old, other_new]: &[Value; 2
 
 impl Supersession {
     /// Starts a write that has the stored recording `original`.
-    pub fn begin_write(&mut self, original: &Recording) {
-        (self.exempt_cells, self.recorded_values) = Default::default();
+    fn begin_write(&mut self, original: &Recording) {
+        (self.exempt_cells, self.queried_cells, self.recorded_values) = Default::default();
         for change in iterate_primary_changes(original) {
             let statement = &original.script.statements[change.statement_index as usize];
             // In a derived script, this statement stands for the change of a trigger.
@@ -74,14 +100,17 @@ impl Supersession {
     /// Ends `write`, which has the stored recording `original`, and has run.
     pub fn end_write(&mut self, write: &FailedWrite, original: &Recording) {
         let mut dependences = ScriptDependences::new(&original.script);
-        for (change, cell) in iterate_own_cells(original) {
-            if let Some(hash) =
-                dependences.find_assignment_hash(change, cell, &ScriptAccesses::Unknown)
-            {
-                let first_sequence = self.first_sequences.entry(hash).or_default();
-                *first_sequence = write.first_sequence.max(*first_sequence);
+        let changes = original.iterate_changes().filter(|it| it.source != ChangeSource::Index);
+        for change in changes.filter(|change| change.assigned_rowid.is_none()) {
+            for cell in iterate_assigned_cells(change) {
+                if let Some(hash) = dependences.find_assignment_hash(change, cell, &write.accesses)
+                {
+                    let first_sequence = self.first_sequences.entry(hash).or_default();
+                    *first_sequence = write.first_sequence.max(*first_sequence);
+                }
             }
         }
+        self.last_first_sequence = self.last_first_sequence.max(write.first_sequence);
     }
 
     fn has_newer_assignment(&self, write: &FailedWrite, assignment_hash: u64) -> bool {
@@ -90,21 +119,38 @@ impl Supersession {
             || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence)
     }
 
-    fn is_superseded(&self, write: &FailedWrite, cell_hash: u64) -> bool {
-        self.has_newer_assignment(write, cell_hash) && !self.exempt_cells.contains(&cell_hash)
+    /// Returns what the newer writes than `write` have done to a cell that `write` changes.
+    pub fn find_newer_value(&self, write: &FailedWrite, (table, key, name): Cell) -> NewerValue {
+        let hash = compute_cell_hash(table, key, name);
+        let by_trigger = self.has_newer_assignment(write, compute_trigger_hash(hash));
+        let is_chosen = self.has_newer_assignment(write, hash)
+            || (by_trigger && self.triggers.find_value(table, name) != Some(TriggerValue::Derived));
+        if self.exempt_cells.contains(&hash) {
+            NewerValue::None
+        } else if is_chosen && !self.queried_cells.contains(&hash) {
+            NewerValue::Chosen
+        } else if is_chosen
+            || by_trigger
+            || self.has_newer_assignment(write, compute_modification_hash(hash))
+        {
+            NewerValue::Modified
+        } else {
+            NewerValue::None
+        }
     }
+}
 
-    /// Returns whether a newer write has derived the value of the cell from the current one.
-    fn is_modified(&self, write: &FailedWrite, cell_hash: u64) -> bool {
-        self.has_newer_assignment(write, compute_modification_hash(cell_hash))
-            && !self.exempt_cells.contains(&cell_hash)
-    }
-
-    /// Returns whether `recording` of `write` assigns a superseded or modified cell.
-    pub fn has_superseded_cell(&self, write: &FailedWrite, recording: &Recording) -> bool {
-        iterate_cell_hashes(recording)
-            .any(|hash| self.is_superseded(write, hash) || self.is_modified(write, hash))
-    }
+/// Returns whether the refusal of `write` has reported the value that column `name` has before `row`.
+/// No write that followed the refusal has then changed it.
+fn is_value_of_refusal(write: &FailedWrite, row: &Transition, name: &str) -> bool {
+    let conflict = write.get_conflict().filter(|it| it.table.as_ref() == Some(&row.table));
+    let Some(Conflict { found, .. }) = conflict.filter(|_| !write.is_retry) else { return false };
+    found.rows.iter().any(|values| {
+        let get_value = |name: &str| values.get(found.columns.iter().position(|it| it == name)?);
+        matches!(values.first(), Some(Value::Text(label)) if label == "before update")
+            && row.key.iter().all(|(name, value)| get_value(name) == Some(value))
+            && get_value(name) == find_value(&row.before, name)
+    })
 }
 
 /// Iterates over the cells that the statements of `recording` assign themselves.
@@ -139,25 +185,102 @@ fn build_repetition(script: &Script, index: usize) -> Script {
     Script { statements, based_on: None, ..script.clone() }
 }
 
-/// Returns whether a run of the `script` write `write` on `database` shows that its retry replaces no
-/// value of a newer write.
-pub fn keeps_newer_values(database: &mut dyn ScratchDatabase, write: &FailedWrite) -> Result<bool> {
+/// A retry that replaces no value of a newer write.
+pub struct VerifiedRetry {
+    /// The expectations that it must be sent with, if another run of it could replace one.
+    pub recording: Option<Script>,
+}
+
+/// Returns the retry of `write`, if `database` shows that it replaces no value of a newer write.
+pub fn verify_newer_values_of_retry(
+    database: &mut dyn ScratchDatabase,
+    write: &FailedWrite,
+) -> Result<Option<VerifiedRetry>> {
     let scratch = &mut Scratch::new(database);
-    let original = Recording::load(scratch, write.id)?;
-    let mut rebase = Rebase::start(scratch, None)?;
-    rebase.supersession.begin_write(&original);
-    let script = Script { based_on: None, ..original.script };
-    let current = match rebase.scratch.database.record_write(script, WriteMode::Script) {
-        Err(error) if is_script_failure(&error) || is_page_miss(&error) => return Ok(false),
-        recorded => Recording::new(recorded?),
-    };
-    rebase.exempt_relative_cells(write, &current)?;
-    Ok(current.statements.iter().all(|statement| statement.record.has_primary_changes)
-        && !rebase.supersession.has_superseded_cell(write, &current)
-        && rebase.check_overwritten_cells(write, &current).is_ok())
+    let result = Recording::load(scratch, write.id)
+        .and_then(|original| Rebase::start(scratch, None)?.verify_retry(write, original));
+    match result {
+        Err(error) if is_script_failure(&error) || is_page_miss(&error) => Ok(None),
+        result => result,
+    }
 }
 
 impl Rebase<'_, '_> {
+    /// Starts `write`, which has the stored recording `original`.
+    pub(super) fn begin_supersession(
+        &mut self,
+        write: &FailedWrite,
+        original: &Recording,
+    ) -> Result<()> {
+        self.supersession.begin_write(original);
+        if write.newer_assignments.has_cells()
+            || self.supersession.last_first_sequence > write.first_sequence
+        {
+            match self.scratch.load_triggers() {
+                // Without the schema's pages, the write cannot run either.
+                Err(error) if is_page_miss(&error) => {}
+                triggers => self.supersession.triggers = triggers?,
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_retry(
+        &mut self,
+        write: &FailedWrite,
+        original: Recording,
+    ) -> Result<Option<VerifiedRetry>> {
+        self.supersession.triggers = self.scratch.load_triggers()?;
+        self.supersession.begin_write(&original);
+        if write.mode != WriteMode::Script {
+            // The server applies it only with the changes of its recording.
+            let is_replaced = |change: &RowChange| {
+                let is_derived = |name: &str| {
+                    let value = self.supersession.triggers.find_value(&change.table, name);
+                    !change.source.is_primary() && value != Some(TriggerValue::Chosen)
+                };
+                iterate_assigned_cells(change).any(|cell| {
+                    !is_derived(&cell.0) && write.newer_assignments.has_old_value(change, cell)
+                })
+            };
+            let is_safe = !original.iterate_changes().any(is_replaced);
+            return Ok(is_safe.then_some(VerifiedRetry { recording: None }));
+        }
+        let script = Script { based_on: None, ..original.script.clone() };
+        let current =
+            Recording::new(self.scratch.database.record_write(script, WriteMode::Script)?);
+        self.exempt_relative_cells(write, &current)?;
+        if current.statements.iter().any(|statement| !statement.record.has_primary_changes)
+            || self.has_superseded_cell(write, &current)
+        {
+            return Ok(None);
+        }
+        self.check_overwritten_cells(write, &current)?;
+        let recording = self.record_if_search_can_overwrite(write, original.script)?;
+        Ok(Some(VerifiedRetry { recording }))
+    }
+
+    /// Returns `script` with the expectations of its run, if another commit could make its search reach
+    /// the value of a newer write than `write`. The server then refuses it for any other changes.
+    pub(super) fn record_if_search_can_overwrite(
+        &mut self,
+        write: &FailedWrite,
+        script: Script,
+    ) -> Result<Option<Script>> {
+        let is_needed = write.newer_assignments.may_be_reached_by_search(&script, &write.accesses);
+        is_needed
+            .then(|| self.scratch.database.record_write(script, WriteMode::Checked))
+            .transpose()
+    }
+
+    /// Returns whether `recording` of `write` assigns a superseded or modified cell.
+    pub(super) fn has_superseded_cell(&self, write: &FailedWrite, recording: &Recording) -> bool {
+        iterate_own_cells(recording).any(|(change, (name, ..))| {
+            self.supersession.find_newer_value(write, (&change.table, &change.key, name))
+                != NewerValue::None
+        }) || !self.list_superseded_trigger_cells(write, recording).is_empty()
+    }
+
     /// Exempts the cells whose new values the unchecked `write` derives from their current ones, as in
     /// `SET count = count + 1`. Either the expression reads its own column, or a second run of the
     /// statement changes the cell again. `current` is the recording of `write` on the rebased state.
@@ -173,6 +296,9 @@ impl Rebase<'_, '_> {
         for (change, (name, old, new)) in iterate_own_cells(current) {
             let (hash, dependence) =
                 (hash_cell(change, name), dependences.find_dependence(change, name));
+            let is_queried = dependence == Dependence::Queried
+                && write.accesses.may_read_column(hash_name(&change.table), hash_name(name));
+            state.queried_cells.extend(is_queried.then_some(hash));
             match dependence {
                 Dependence::Certain => relative_cells.insert(hash),
                 Dependence::Fallback if old == new => relative_cells.insert(hash),
@@ -187,8 +313,9 @@ impl Rebase<'_, '_> {
                 let recorded = state.recorded_values.get(&hash);
                 if recorded.is_some_and(|recorded| is_same_increment([old, new], recorded)) {
                     state.exempt_cells.insert(hash);
-                } else if state.is_superseded(write, hash)
-                    || state.is_modified(write, hash)
+                } else if state.find_newer_value(write, (&change.table, &change.key, name))
+                    != NewerValue::None
+                    || write.newer_assignments.is_incomplete
                     || write.newer_assignments.may_contain_column(&change.table, name)
                 {
                     indexes.insert(change.statement_index as usize);
@@ -230,9 +357,9 @@ impl Rebase<'_, '_> {
         for edited in edited_rows {
             self.exempt_supplied_cells(edited);
             let RowConflict { table, key, columns, is_deleted_by_me, .. } = &mut edited.row;
-            let is_superseded = |name: &str| {
-                self.supersession.is_superseded(write, compute_cell_hash(table, key, name))
-            };
+            let find_newer_value =
+                |name: &str| self.supersession.find_newer_value(write, (table, key, name));
+            let is_superseded = |name: &str| find_newer_value(name) == NewerValue::Chosen;
             edited.is_superseded = match (edited.exists, *is_deleted_by_me) {
                 // In their original order, a newer update would have matched no row.
                 (true, true) => is_superseded(""),
@@ -253,8 +380,7 @@ impl Rebase<'_, '_> {
                     edited.superseded_names.insert(column.name.clone());
                 } else if is_update
                     && column.mine != column.theirs
-                    && (self.supersession)
-                        .is_modified(write, compute_cell_hash(table, key, &column.name))
+                    && find_newer_value(&column.name) == NewerValue::Modified
                 {
                     edited.modified_names.insert(column.name.clone());
                 }
@@ -275,7 +401,10 @@ impl Rebase<'_, '_> {
             let is_superseded = |change: &RowChange| {
                 change.kind == RowChangeKind::Update
                     && iterate_assigned_cells(change)
-                        .all(|it| self.supersession.is_superseded(write, hash_cell(change, &it.0)))
+                        .map(|it| (&*change.table, &*change.key, &*it.0))
+                        .all(|it| {
+                            self.supersession.find_newer_value(write, it) == NewerValue::Chosen
+                        })
             };
             let has_cell = |change: &&RowChange| iterate_assigned_cells(change).next().is_some();
             let edits = Vec::from_iter(statement.iterate_primary().filter(has_cell));
@@ -308,7 +437,9 @@ impl Rebase<'_, '_> {
         resolved: &Recording,
     ) -> Result<()> {
         match self.choice {
-            Some(_) => self.check_overwritten_cells(write, resolved),
+            Some(_) => self
+                .check_overwritten_cells(write, resolved)
+                .and_then(|()| self.check_trigger_cells(write, resolved)),
             None => Ok(()),
         }
     }
@@ -316,20 +447,27 @@ impl Rebase<'_, '_> {
     fn check_overwritten_cells(&self, write: &FailedWrite, resolved: &Recording) -> Result<()> {
         let state = &self.supersession;
         let transitions = merge_listed_changes(iterate_primary_changes(resolved));
-        for row in transitions.values().filter(|row| !row.is_delete()) {
-            for (name, _) in row.iterate_overwritten_cells() {
+        let all_transitions = merge_listed_changes(resolved.iterate_changes());
+        for (identity, row) in transitions.iter().filter(|(_, row)| !row.is_delete()) {
+            // A statement that restores a value after a trigger's change overwrites nothing.
+            let whole_row = &all_transitions[identity];
+            let cells = row.iterate_overwritten_cells().filter(|it| whole_row.is_changed(&it.0));
+            for (name, _) in cells {
+                let newer_value = state.find_newer_value(write, (&row.table, &row.key, name));
                 let hash = compute_cell_hash(&row.table, &row.key, name);
                 let seen_value = state.recorded_values.get(&hash).map(|[old, _]| old);
                 let may_be_newer = seen_value != find_value(&row.before, name)
                     && !self.history.written.contains(&hash)
                     && !state.exempt_cells.contains(&hash)
-                    && write.newer_assignments.may_contain_column(&row.table, name);
+                    && (write.newer_assignments.may_contain_column(&row.table, name)
+                        || (write.newer_assignments.is_incomplete
+                            && !is_value_of_refusal(write, row, name)));
                 let listed = self.choice.and_then(|it| it.find_assigned_row(&row.table, &row.key));
                 // The expectations of any other write already make its conflict list the cell.
                 let is_unlisted = write.is_unchecked()
-                    && state.is_modified(write, hash)
+                    && newer_value == NewerValue::Modified
                     && listed.is_none_or(|(listed, _)| listed.find_column(name).is_none());
-                if may_be_newer || is_unlisted || state.is_superseded(write, hash) {
+                if may_be_newer || is_unlisted || newer_value == NewerValue::Chosen {
                     let error = error!(
                         InvalidArgument,
                         "write {} would overwrite {}.{name}, which a later write of this device may \

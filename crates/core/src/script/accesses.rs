@@ -77,6 +77,11 @@ impl ScriptAccesses {
         Some(inputs.as_ref().map_or((read, read), |inputs| (&inputs.searched, &inputs.copied)))
     }
 
+    /// Returns whether other rows can make this write change other rows, or store other values.
+    pub fn may_search(&self) -> bool {
+        self.get_inputs().is_none_or(|(searched, _)| !searched.is_empty())
+    }
+
     /// Returns whether this write searches something that `earlier` writes.
     pub fn may_search_writes_of(&self, earlier: &Self) -> bool {
         match (self.get_inputs(), earlier) {

@@ -95,6 +95,9 @@ pub enum RowName {
     /// Any part or function of a computed random value in this column. A write that reads the column
     /// names the row, unless it contains a whole random value that the same run has shown in that table.
     RandomKeyPart(ShortHash),
+    /// Like `UnlistedRandomKeys`, for values of at least this many bytes or digits. A write names them if
+    /// it accesses their table, or [can contain one](super::Script::measure_stated_values).
+    UnlistedLongKeys(u32),
 }
 
 /// A row that a run on the device has shown, or all rows of a table past the hashed ones.

@@ -52,6 +52,23 @@ impl Script {
         sort_keys(keys)
     }
 
+    /// Returns the length of the longest random value that its literals and parameters can contain or
+    /// abbreviate. Hexadecimal digits or binary data can be a part of a value of any length.
+    pub fn measure_stated_values(&self) -> usize {
+        let mut max_length = 0;
+        let mut add_bytes = |bytes: &[u8]| {
+            let is_part =
+                str::from_utf8(bytes).is_err() || iterate_digit_fragments(bytes).next().is_some();
+            max_length = max_length.max(if is_part { usize::MAX } else { bytes.len() });
+        };
+        self.visit_stated_values(|value| match value {
+            StatedValue::Integer(integer) => add_bytes(integer.to_string().as_bytes()),
+            StatedValue::Real(real) => add_bytes(real.to_string().as_bytes()),
+            StatedValue::Bytes(bytes) => add_bytes(bytes),
+        });
+        max_length
+    }
+
     /// Returns the fragments of its literals and parameters, ascending.
     pub fn list_stated_fragments(&self) -> Vec<u32> {
         let mut fragments = Vec::new();

@@ -27,6 +27,9 @@ const MAX_HASHED_COLUMN_COUNT: usize = 32;
 /// A longer value is a copy only if it equals an earlier one.
 const MAX_SEARCHED_COPY_BYTES: usize = 256;
 
+/// Any write can contain a shorter value, also in another form.
+const MIN_LONG_KEY_BYTES: usize = 8;
+
 /// The fragments of the random numbers so far.
 #[derive(Default)]
 struct RandomFragments(HashSet<u32>);
@@ -197,6 +200,8 @@ struct ColumnState {
     /// The sums of their hashes with the identity of their row, and with its index.
     digests: [u64; 2],
     has_key: bool,
+    /// Of the shortest one that is not NULL, in bytes or digits. A real counts as 0.
+    min_length: Option<usize>,
     /// Whether one of them is no copy of a value of another table.
     has_original: bool,
     /// The [`StoredValue::column`] of the first one. A value of another column counts as an original.
@@ -252,6 +257,13 @@ impl RandomKeyTracker {
             add_digests(&mut column.digests, hashes);
             column.has_key |= stored.is_key;
             if self.is_recording {
+                let length = match stored.value {
+                    ValueRef::Null => None,
+                    ValueRef::Integer(integer) => Some(integer.unsigned_abs().to_string().len()),
+                    ValueRef::Real(_) => Some(0),
+                    ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Some(bytes.trim_ascii().len()),
+                };
+                column.min_length = column.min_length.into_iter().chain(length).min();
                 let fragment = match stored.value {
                     ValueRef::Text(it) | ValueRef::Blob(it)
                         if it.len() > MAX_SEARCHED_COPY_BYTES =>
@@ -380,7 +392,13 @@ impl RandomKeyTracker {
         for column in state.columns.values() {
             let hashes = [column.digests[0], state.content_digest].map(shorten_hash);
             let copy_name = column.name.flatten().filter(|_| !column.has_original);
-            let name = copy_name.map_or(RowName::UnlistedRandomKeys, RowName::UnlistedCopies);
+            let name = match (copy_name, column.min_length) {
+                (Some(name), _) => RowName::UnlistedCopies(name),
+                (None, Some(length @ MIN_LONG_KEY_BYTES..)) => {
+                    RowName::UnlistedLongKeys(length.try_into().unwrap_or(u32::MAX))
+                }
+                (None, _) => RowName::UnlistedRandomKeys,
+            };
             let shown = ShownRow { name, table, is_direct: false, hashes };
             // The whole column is compared with the other run as one value.
             let name = RowName::RandomKey(column.digests[1]);

@@ -198,7 +198,7 @@ impl WriteSetRecorder {
         self.used_keys.extend(event.old.as_ref().and_then(|old| compute_rowid_key(old.rowid)));
         let is_same_row = old_key == new_key;
         if !is_same_row {
-            self.written_keys.extend(old_key.into_iter().chain(new_key));
+            self.row_changes.row_keys.extend(old_key.into_iter().chain(new_key));
         }
         for (_, name) in self.all_read_columns.iter().filter(|(name, _)| *name == table.name) {
             let is_rowid = ["", "ROWID", table.get_rowid_label()].contains(&name.as_str());
@@ -303,6 +303,7 @@ impl WriteSetRecorder {
         }
         self.used_keys.extend(self.table_keys.into_iter().chain([VOLUME_KEY]));
         self.written_keys.extend(reserved_keys);
+        self.written_keys.append(&mut self.row_changes.row_keys);
         if !self.part_keys.is_empty() {
             self.written_keys.sort_unstable();
             self.part_keys.retain(|key| self.written_keys.binary_search(key).is_err());

@@ -8,6 +8,7 @@ use lazypage_core::script::{
 use lazypage_core::{Result, bail};
 use lazypage_patched_sqlite::{SQLITE_CONSTRAINT, ValueRef};
 
+use super::column_list::add_column_list;
 use super::{RowUse, Transaction};
 use crate::record::returned_rows::ReturnedRows;
 use crate::run::step::{Effects, RowSink, charge_output_bytes, run_step};
@@ -96,7 +97,13 @@ impl Transaction {
         session: &mut Session,
         statement: &'a Statement,
     ) -> Result<Step<'a>> {
-        let prepared = session.prepare_statement(&statement.sql)?;
+        let prepared = match session.prepare_statement(&statement.sql) {
+            Err(error) if statement.expect.is_some() && self.mode != RunMode::Plain => {
+                let sql = add_column_list(session, &statement.sql, &error)?;
+                session.prepare_statement(&sql.ok_or(error)?)?
+            }
+            prepared => prepared?,
+        };
         self.check_statement(session, &prepared)?;
         let (column_count, bind_count) = (prepared.compiled.columns.len(), statement.bind.len());
         if bind_count > column_count {

@@ -130,6 +130,9 @@ impl TableDigest {
             (Some(old), None) => {
                 self.hash_whole_row("deleted", rowids.old, &old.values, hash_rowids(DELETE_SEED))
             }
+            (None, Some(new)) if self.projection.iter().any(|index| index.is_none()) => {
+                self.hash_migrated_insert(rowids.new, &new.values, hash_rowids(INSERT_SEED))
+            }
             // Its added columns have their defaults, which may be expressions.
             (None, Some(new)) if event.is_direct && !self.may_copy_added_column => {
                 self.add_to_sample("inserted", rowids.new, &new.values);
@@ -157,6 +160,33 @@ impl TableDigest {
             .map(|column| format!("{action}, with a value in the added column {column}"));
         self.add_to_sample(label.as_deref().unwrap_or(action), rowid, values);
         hash_row(&self.projection, values, seed).wrapping_add(label.is_some().into())
+    }
+
+    /// Like [`Self::hash_whole_row`], for a new row of a table that has lost a recorded column. The row
+    /// is equal if a renamed column has the recorded value, and if a dropped one was NULL.
+    fn hash_migrated_insert(
+        &mut self,
+        rowid: ValueRef<'_>,
+        values: &[ValueRef<'_>],
+        seed: u64,
+    ) -> u64 {
+        let mut indexes = Vec::from_iter(self.projection.iter());
+        let mut next_index = 0;
+        for position in 0..indexes.len() {
+            // A rename keeps the position among the other columns.
+            let is_renamed =
+                next_index < self.table.columns.len() && !indexes.contains(&Some(next_index));
+            indexes[position] = indexes[position].or(is_renamed.then_some(next_index));
+            next_index = indexes[position].map_or(next_index, |index| index + 1);
+        }
+        let columns = self.table.columns.iter().zip(values).enumerate();
+        let mut added = columns.filter(|(index, _)| !indexes.contains(&Some(*index)));
+        let has_unseen_value = added.any(|(_, (column, value))| !column.is_default(*value));
+        self.add_to_sample("inserted", rowid, values);
+        let cells = indexes.into_iter().map(|index| index.map_or(ValueRef::Null, |it| values[it]));
+        cells
+            .fold(seed, |hash, value| value.compute_hash(hash))
+            .wrapping_add(has_unseen_value.into())
     }
 
     /// Returns how often the statement has changed the row before. Without that, changes that form a

@@ -11,8 +11,10 @@ pub enum Dependence {
     Independent,
     /// It keeps the current value or ignores it, as in `coalesce(?, note)`.
     Fallback,
-    /// The name may mean another row or table, as in a subquery, or its value may be ignored.
+    /// The name may mean another table, or its value may be ignored.
     Possible,
+    /// A subquery has the name, which may mean this cell, another row or another table.
+    Queried,
     /// It computes the new value from the current one, as in `max(pressure, 8)`.
     Certain,
 }
@@ -20,11 +22,11 @@ pub enum Dependence {
 /// The [`Dependence`] of each column in the SET clauses of one statement, by lowercase name.
 pub struct SetClauses(BTreeMap<String, Dependence>);
 
-fn is_any_keyword(token: Option<&Token>, keywords: &[&str]) -> bool {
+pub(super) fn is_any_keyword(token: Option<&Token>, keywords: &[&str]) -> bool {
     token.is_some_and(|token| keywords.iter().any(|keyword| token.is_keyword(keyword)))
 }
 
-fn normalize_name(token: &Token) -> String {
+pub(super) fn normalize_name(token: &Token) -> String {
     token.text.trim_matches(['"', '`', '[', ']']).to_ascii_lowercase()
 }
 
@@ -42,7 +44,7 @@ fn find_terminator(tokens: &[Token], terminators: &[&str]) -> usize {
 }
 
 /// Returns how `expression` uses `column` of the table that the statement calls `target`.
-fn classify_expression(expression: &[Token], column: &str, target: &str) -> Dependence {
+pub(super) fn classify_expression(expression: &[Token], column: &str, target: &str) -> Dependence {
     const SELECTORS: [&str; 4] = ["coalesce", "ifnull", "iif", "if"];
     let is_one_call = find_terminator(expression, &[")"]) + 1 == expression.len()
         && is_any_keyword(expression.first(), &SELECTORS);
@@ -78,49 +80,76 @@ fn classify_expression(expression: &[Token], column: &str, target: &str) -> Depe
             || (is_branch && is_one_case && parentheses.is_empty());
         dependence = dependence.max(match qualifier.as_deref() {
             Some("excluded") => Dependence::Independent,
+            _ if is_in_subquery => Dependence::Queried,
             Some(name) if name != target => Dependence::Possible,
             _ if is_result => Dependence::Fallback,
-            _ if is_in_subquery || is_argument || is_branch => Dependence::Possible,
+            _ if is_argument || is_branch => Dependence::Possible,
             _ => Dependence::Certain,
         });
     }
     dependence
 }
 
+/// One `columns = expression` of a SET clause, with lowercase names.
+pub(super) struct Assignment<'a> {
+    /// The name under which the statement knows its table.
+    pub target: String,
+    pub columns: Vec<String>,
+    pub expression: &'a [Token<'a>],
+}
+
+/// Returns the assignments of the UPDATE or upsert `tokens`. Any other statement has none.
+pub(super) fn list_assignments<'a>(tokens: &'a [Token<'a>]) -> Vec<Assignment<'a>> {
+    const TERMINATORS: [&str; 8] = [",", ";", "FROM", "WHERE", "ON", "RETURNING", "ORDER", "LIMIT"];
+    let mut assignments = Vec::new();
+    let inserted_table = tokens.iter().skip_while(|token| !token.is_keyword("INTO")).nth(1);
+    for start in (1..tokens.len()).filter(|index| tokens[*index].is_keyword("SET")) {
+        let target = normalize_name(inserted_table.unwrap_or(&tokens[start - 1]));
+        let mut rest = &tokens[start..];
+        while let [separator, tail @ ..] = rest
+            && is_any_keyword(Some(separator), &["SET", ","])
+        {
+            let assignment;
+            (assignment, rest) = tail.split_at(find_terminator(tail, &TERMINATORS));
+            let (names, expression) = assignment.split_at(find_terminator(assignment, &["="]));
+            let names = names.iter().filter(|it| !is_any_keyword(Some(it), &["(", ",", ")"]));
+            assignments.push(Assignment {
+                target: target.clone(),
+                columns: names.map(normalize_name).collect(),
+                expression: expression.get(1..).unwrap_or_default(),
+            });
+        }
+    }
+    assignments
+}
+
 impl SetClauses {
     /// Parses those of the UPDATE or upsert `sql`. Any other statement has none.
     pub fn parse_sql(sql: &str) -> Self {
-        const TERMINATORS: [&str; 8] =
-            [",", ";", "FROM", "WHERE", "ON", "RETURNING", "ORDER", "LIMIT"];
-        let (tokens, mut columns) = (Vec::from_iter(tokenize(sql)), BTreeMap::new());
-        let inserted_table = tokens.iter().skip_while(|token| !token.is_keyword("INTO")).nth(1);
-        for start in (1..tokens.len()).filter(|index| tokens[*index].is_keyword("SET")) {
-            let target = normalize_name(inserted_table.unwrap_or(&tokens[start - 1]));
-            let mut rest = &tokens[start..];
-            while let [separator, tail @ ..] = rest
-                && is_any_keyword(Some(separator), &["SET", ","])
-            {
-                let assignment;
-                (assignment, rest) = tail.split_at(find_terminator(tail, &TERMINATORS));
-                let (names, expression) = assignment.split_at(find_terminator(assignment, &["="]));
-                let expression = expression.get(1..).unwrap_or_default();
-                // The terms of a row value are not matched with their columns.
-                let limit =
-                    if names.len() == 1 { Dependence::Certain } else { Dependence::Possible };
-                let names = names.iter().filter(|it| !is_any_keyword(Some(it), &["(", ",", ")"]));
-                for name in names.map(normalize_name) {
-                    let dependence = classify_expression(expression, &name, &target).min(limit);
-                    // The recording does not show which of several assignments has run.
-                    let merge = |earlier: &mut Dependence| {
-                        if *earlier != dependence {
-                            *earlier = Dependence::Possible;
-                        }
-                    };
-                    columns.entry(name).and_modify(merge).or_insert(dependence);
-                }
+        let (tokens, mut dependences) = (Vec::from_iter(tokenize(sql)), BTreeMap::new());
+        for Assignment { target, columns, expression } in list_assignments(&tokens) {
+            // The terms of a row value are not matched with their columns.
+            let is_row_value = columns.len() > 1;
+            for name in columns {
+                let dependence = match classify_expression(expression, &name, &target) {
+                    Dependence::Certain if is_row_value => Dependence::Possible,
+                    dependence => dependence,
+                };
+                // The recording does not show which of several assignments has run.
+                let merge = |earlier: &mut Dependence| {
+                    if *earlier != dependence {
+                        *earlier = Dependence::Possible;
+                    }
+                };
+                dependences.entry(name).and_modify(merge).or_insert(dependence);
             }
         }
-        Self(columns)
+        Self(dependences)
+    }
+
+    /// Iterates over the assigned columns.
+    pub fn iterate_columns(&self) -> impl Iterator<Item = (&String, &Dependence)> {
+        self.0.iter()
     }
 
     /// Returns how the assignment of `column` uses the current value.
@@ -150,7 +179,7 @@ mod tests {
             ("CASE WHEN ? THEN ? ELSE note END", Fallback),
             ("trim(coalesce(?, note))", Possible),
             ("coalesce(?, note) || f(1)", Possible),
-            ("(SELECT max(note) FROM other)", Possible),
+            ("(SELECT max(note) FROM other)", Queried),
             ("other.note", Possible),
             ("coalesce(note, ?)", Certain),
             ("max(8, `NOTE`)", Certain),

@@ -103,6 +103,7 @@ impl ReplicaState {
             entry.footprint.add_unkeyed_writes(script, &entry.token_keys);
             let mut tokens = script.statements.iter().flat_map(|it| tokenize(&it.sql));
             entry.footprint.has_unlisted_query = entry.accesses.get_inputs().is_none()
+                && !script.has_only_definitions()
                 && tokens.any(|token| token.is_keyword("SELECT"));
         }
         entry.footprint.has_final_requirements = entry.footprint.requires_all

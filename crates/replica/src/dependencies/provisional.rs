@@ -28,8 +28,7 @@ impl OutboxEntry {
     }
 
     fn is_searching_script(&self) -> bool {
-        self.mode == WriteMode::Script
-            && self.accesses.get_inputs().is_none_or(|(searched, _)| !searched.is_empty())
+        self.mode == WriteMode::Script && self.accesses.may_search()
     }
 
     /// Returns whether it is queued, and can be in a pair of this module although all requirements are final.

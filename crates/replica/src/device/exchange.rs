@@ -234,7 +234,8 @@ impl Device {
         let (mut request, sync) =
             sync_kind.map(|kind| self.start_sync(platform, kind, ticket_number)).unzip();
         if let Some(request) = &mut request {
-            request.retryable_writes = self.state.list_retryable_writes(&batch.ids);
+            request.retryable_writes =
+                self.state.list_retryable_writes(&batch.ids, &self.in_flight);
         }
         self.read_pattern.has_read_since_sync &=
             request.as_ref().is_none_or(|it| it.only_if_refused);

@@ -132,8 +132,11 @@ fn find_row(change: &RowChange) -> Option<(&str, i64)> {
 }
 
 /// Prepares the force of a `strict` write whose native rowids are named. Without its expectation, an
-/// insert would get another rowid, so the statements that may insert keep theirs.
-pub(super) fn keep_only_insert_expectations(script: &mut Script) {
+/// insert would get another rowid, so the statements that may insert keep theirs, as do those for which `is_kept`.
+pub(super) fn keep_only_insert_expectations(
+    script: &mut Script,
+    is_kept: impl Fn(&Statement) -> bool,
+) {
     let changes = script.write_set.iterate_changes();
     let inserts = changes.filter(|it| find_native_rowid(script, it).is_some());
     let insert_indexes = BTreeSet::from_iter(inserts.map(|it| it.statement_index as usize));
@@ -143,7 +146,7 @@ pub(super) fn keep_only_insert_expectations(script: &mut Script) {
             || records
                 .get(index)
                 .is_some_and(|it| it.has_primary_changes && it.has_secondary_changes);
-        if has_all_changes && !insert_indexes.contains(&index) {
+        if has_all_changes && !insert_indexes.contains(&index) && !is_kept(statement) {
             statement.expect = None;
         }
     }

@@ -166,7 +166,12 @@ fn ignored_insert_is_left_out_and_the_others_are_kept() {
 fn statement_without_a_column_list_commits_after_a_column_is_added() {
     check_results(
         (SCHEMA_SQL, CHECKED),
-        (&["INSERT INTO event VALUES (NULL, 1, 'mine')"], "ALTER TABLE event ADD COLUMN extra"),
+        (
+            &[
+                "UPDATE job SET status = 'done' WHERE id = 1; INSERT INTO event VALUES (NULL, 1, 'mine')",
+            ],
+            "UPDATE job SET status = 'x' WHERE id = 1; ALTER TABLE event ADD COLUMN extra",
+        ),
         "SELECT text FROM event",
         &[(KeepMine, Some("mine"))],
     );

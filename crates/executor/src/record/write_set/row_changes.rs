@@ -62,8 +62,14 @@ pub struct RowChangeRecorder {
     /// The next ordinal at the last COMMIT, and at the start of the running statement.
     committed_ordinal: u32,
     statement_ordinal: u32,
-    /// The lowercase name of each open savepoint, with the next ordinal at its start.
-    savepoints: Vec<(String, u32)>,
+    /// The lowercase name of each open savepoint, with the next ordinal and the length of `row_keys` at
+    /// its start.
+    savepoints: Vec<(String, u32, usize)>,
+    /// The written keys of the rows that it has inserted or deleted. A rollback removes them, because
+    /// the last writer of such a key counts as the origin of its row.
+    pub row_keys: Vec<u64>,
+    /// The length of `row_keys` at the last COMMIT.
+    committed_key_count: usize,
 }
 
 fn abbreviate_value(value: ValueRef<'_>) -> Value {
@@ -137,7 +143,9 @@ impl RowChangeRecorder {
     pub fn end_transaction(&mut self, is_commit: bool) {
         if !is_commit {
             self.remove_changes_since(self.committed_ordinal);
+            self.row_keys.truncate(self.committed_key_count);
         }
+        self.committed_key_count = self.row_keys.len();
         self.committed_ordinal = self.next_ordinal;
         self.savepoints.clear();
     }
@@ -145,11 +153,12 @@ impl RowChangeRecorder {
     /// `operation` is `BEGIN`, `RELEASE` or `ROLLBACK`, as the authorizer reports it.
     pub fn handle_savepoint(&mut self, operation: &str, name: &str) {
         let name = name.to_ascii_lowercase();
-        match (operation, self.savepoints.iter().rposition(|(other, _)| *other == name)) {
-            ("BEGIN", _) => self.savepoints.push((name, self.next_ordinal)),
+        match (operation, self.savepoints.iter().rposition(|(other, ..)| *other == name)) {
+            ("BEGIN", _) => self.savepoints.push((name, self.next_ordinal, self.row_keys.len())),
             ("RELEASE", Some(index)) => self.savepoints.truncate(index),
             (_, Some(index)) => {
                 self.remove_changes_since(self.savepoints[index].1);
+                self.row_keys.truncate(self.savepoints[index].2);
                 self.savepoints.truncate(index + 1);
             }
             _ => {}

@@ -1,0 +1,184 @@
+//! Finds where the triggers of a schema take the values that they store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::script::tokens::{Token, tokenize};
+
+use super::expressions::{
+    Dependence, classify_expression, is_any_keyword, list_assignments, normalize_name,
+};
+
+/// Where triggers take the value of a column from. The highest of several sources counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TriggerValue {
+    /// A constant, a lookup, or the row of another table that has fired the trigger.
+    Chosen,
+    /// The time of the write.
+    Timestamp,
+    /// The current rows, as for a counter, a sum or a function of the row's other columns.
+    Derived,
+}
+
+/// The assignments of all triggers to one column.
+#[derive(Default)]
+struct ColumnSources {
+    /// Without regard to `queried_names`.
+    value: Option<TriggerValue>,
+    /// The tables whose triggers assign it.
+    trigger_tables: BTreeSet<String>,
+    /// The names in the expressions that have a subquery.
+    queried_names: BTreeSet<String>,
+}
+
+/// The columns that the triggers of a schema store, by lowercase table and column. An empty column
+/// stands for those of an INSERT.
+#[derive(Default)]
+pub struct TriggerAssignments {
+    columns: BTreeMap<(String, String), ColumnSources>,
+    views: BTreeSet<String>,
+}
+
+fn reads_time(expression: &[Token]) -> bool {
+    const FUNCTIONS: [&str; 5] = ["date", "time", "datetime", "julianday", "unixepoch"];
+    const WORDS: [&str; 5] =
+        ["'now'", "'subsec'", "CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_TIME"];
+    expression.iter().any(|token| is_any_keyword(Some(token), &WORDS))
+        || expression.windows(3).any(|call| {
+            is_any_keyword(call.first(), &FUNCTIONS) && call[1].text == "(" && call[2].text == ")"
+        })
+}
+
+/// Returns whether `expression`, which has no subquery, names a stored column other than `column`.
+/// `new` and `old` are the assigned row if `is_own_table`.
+fn reads_other_column(expression: &[Token], column: &str, is_own_table: bool) -> bool {
+    const KEYWORDS: &str = "AND AS BETWEEN CASE COLLATE DISTINCT ELSE END ESCAPE FALSE FROM GLOB IN IS \
+        ISNULL LIKE NOT NOTNULL NULL OR THEN TRUE WHEN X CURRENT_TIMESTAMP CURRENT_DATE CURRENT_TIME";
+    expression.iter().enumerate().any(|(index, token)| {
+        let is_name = token.text.starts_with(|it: char| it.is_alphabetic() || "_\"`[".contains(it))
+            && !KEYWORDS.split(' ').any(|keyword| token.is_keyword(keyword))
+            && !is_any_keyword(expression.get(index + 1), &["(", "."])
+            && !is_any_keyword(expression[..index].last(), &["AS", "COLLATE"]);
+        match &expression[..index] {
+            [.., row, Token { text: ".", .. }] if is_name => match &*normalize_name(row) {
+                "new" | "old" => is_own_table,
+                "excluded" => false,
+                _ => normalize_name(token) != column,
+            },
+            _ => is_name && normalize_name(token) != column,
+        }
+    })
+}
+
+impl TriggerAssignments {
+    /// Adds a view. A subquery that names it may read any table.
+    pub fn add_view(&mut self, name: &str) {
+        self.views.insert(name.to_ascii_lowercase());
+    }
+
+    /// Adds the trigger on `table` that `sql` creates.
+    pub fn add_trigger(&mut self, table: &str, sql: &str) {
+        let table = table.to_ascii_lowercase();
+        let body = Vec::from_iter(tokenize(sql).skip_while(|token| !token.is_keyword("BEGIN")));
+        for statement in body.split(|token| token.text == ";") {
+            if let Some(index) = statement.iter().position(|token| token.is_keyword("INTO"))
+                && let [target, rest @ ..] = &statement[index + 1..]
+            {
+                let rest = rest.iter().take_while(|token| !token.is_keyword("CONFLICT")).copied();
+                self.add_source(
+                    &table,
+                    (normalize_name(target), String::new()),
+                    &Vec::from_iter(rest),
+                );
+            }
+            for assignment in list_assignments(statement) {
+                let (target, expression) = (&assignment.target, assignment.expression);
+                for column in assignment.columns {
+                    let has_query = expression.iter().any(|token| token.is_keyword("SELECT"));
+                    let is_derived = classify_expression(expression, &column, target)
+                        == Dependence::Certain
+                        || (!has_query
+                            && reads_other_column(expression, &column, *target == table));
+                    let sources = self.add_source(&table, (target.clone(), column), expression);
+                    sources.value = sources.value.max(is_derived.then_some(TriggerValue::Derived));
+                }
+            }
+        }
+    }
+
+    fn add_source(
+        &mut self,
+        trigger_table: &str,
+        column: (String, String),
+        expression: &[Token],
+    ) -> &mut ColumnSources {
+        let sources = self.columns.entry(column).or_default();
+        sources.trigger_tables.insert(trigger_table.to_owned());
+        if expression.iter().any(|token| token.is_keyword("SELECT")) {
+            sources.queried_names.extend(expression.iter().map(normalize_name));
+        }
+        let value =
+            if reads_time(expression) { TriggerValue::Timestamp } else { TriggerValue::Chosen };
+        sources.value = sources.value.max(Some(value));
+        sources
+    }
+
+    /// Returns the source of the values that triggers store in `column` of `table`, if any does.
+    pub fn find_value(&self, table: &str, column: &str) -> Option<TriggerValue> {
+        let table = table.to_ascii_lowercase();
+        let find_sources = |column: &str| {
+            let sources = self.columns.get(&(table.clone(), column.to_ascii_lowercase()))?;
+            // A trigger that queries a table whose changes fire it recomputes the value.
+            let is_recomputed = sources.queried_names.iter().any(|name| {
+                *name == table || sources.trigger_tables.contains(name) || self.views.contains(name)
+            });
+            if is_recomputed { Some(TriggerValue::Derived) } else { sources.value }
+        };
+        // One timestamp in an INSERT does not make its other columns timestamps.
+        let inserted = find_sources("").map(|value| match value {
+            TriggerValue::Timestamp => TriggerValue::Chosen,
+            value => value,
+        });
+        find_sources(column).max(inserted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{TriggerValue::*, *};
+
+    #[test]
+    fn every_expression_has_its_source_in_every_statement() {
+        let statements = [
+            "UPDATE job SET note = $ WHERE id = new.job_id",
+            "SELECT 1; INSERT INTO log VALUES (1); UPDATE OR IGNORE \"Job\" SET a = a + 1, note = $",
+            "INSERT INTO job VALUES (new.job_id, 1) ON CONFLICT DO UPDATE SET note = $",
+        ];
+        for (expression, expected) in [
+            ("new.note", Chosen),
+            ("CASE new.kind WHEN 1 THEN 'a' ELSE note END", Chosen),
+            ("coalesce(CAST(new.note AS TEXT), note)", Chosen),
+            ("(SELECT name FROM kind WHERE id = new.kind)", Chosen),
+            ("datetime('now')", Timestamp),
+            ("unixepoch()", Timestamp),
+            ("note + new.price - old.price", Derived),
+            ("max(job.note, new.time)", Derived),
+            ("price * new.quantity", Derived),
+            ("(SELECT sum(price) FROM event WHERE job_id = new.job_id)", Derived),
+            ("(SELECT total FROM summary)", Derived),
+        ] {
+            for statement in statements.map(|statement| statement.replace('$', expression)) {
+                let sql = format!("CREATE TRIGGER t AFTER UPDATE ON event BEGIN {statement}; END");
+                let mut triggers = TriggerAssignments::default();
+                triggers.add_view("Summary");
+                triggers.add_trigger("Event", &sql);
+                assert_eq!(triggers.find_value("JOB", "Note"), Some(expected), "{sql}");
+                assert_eq!(triggers.find_value("event", "note"), None, "{sql}");
+                // A truncated statement must not cause a panic.
+                (0..sql.len()).for_each(|length| triggers.add_trigger("event", &sql[..length]));
+            }
+        }
+        let mut triggers = TriggerAssignments::default();
+        triggers.add_trigger("job", "BEGIN UPDATE job SET total = new.price * 2; END");
+        assert_eq!(triggers.find_value("job", "total"), Some(Derived));
+    }
+}
