@@ -11,7 +11,9 @@ Found from a model tester's lead. After three machines had moved to new addresse
 that does not answer, if a store has listed that member there and it has since announced another. A proxy's address is never
 listed, so it stays. A copy with only new addresses replaces all stored ones, so it cannot be led to its original (K265).
 
-**Limit.** A server that restarts with an outdated file still uses the old address, and so does each server if the store
-moves with an empty directory.
+**Limit.** A server that restarts with an outdated file still uses the old address.
 
-**Test.** `replication/machines_move_one_at_a_time`.
+**An empty directory** does not tell a store that its address is new. It announces the address if it still waits for its first copy after 10 s.
+Announcing at every empty start was rejected: behind address translation, the others would leave a working address at its first failure.
+
+**Test.** `replication/machines_move_one_at_a_time`, `replication/empty_store_at_new_address_is_not_followed`.

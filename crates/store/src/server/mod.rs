@@ -13,6 +13,7 @@ mod zone;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use lazypage_core::limits::check_limit;
@@ -67,6 +68,8 @@ struct Store {
     zone: Option<String>,
     /// A process corrects its address once, so that two with one name do not alternate forever.
     address_correction: std::sync::Once,
+    /// Set once another store has sent a copy, or this one has announced its address for lack of any.
+    is_address_known: AtomicBool,
     tuning: StoreTuning,
     disk: Disk,
     topology: Arc<Topology>,
@@ -111,6 +114,7 @@ impl StoreServer {
             address: own_entry.address.clone(),
             zone: config.zone,
             address_correction: std::sync::Once::new(),
+            is_address_known: AtomicBool::new(false),
             tuning: config.tuning,
             disk,
             topology,
@@ -290,6 +294,7 @@ impl Store {
         let reply = match request {
             Request::Gossip(membership) => self.handle_gossip(membership),
             Request::Put { info, is_repair } => {
+                self.is_address_known.fetch_or(is_repair, Relaxed);
                 self.store_copy(&payload, || self.disk.write_object(info, &payload, is_repair))?
             }
             Request::MergeBlocks { info, lost_blocks, checksum } => {
@@ -362,12 +367,16 @@ impl Store {
     /// Replaces an address that this store has announced from another disk, as before a rollback.
     fn correct_own_address(&self) {
         let member = self.topology.get_membership().members.remove(&self.name);
-        if let Some(mut member) = member.filter(|it| it.version > 0 && it.address != self.address) {
-            self.address_correction.call_once(|| {
-                member.replace_address(self.address.clone());
-                self.topology
-                    .merge_membership(Membership::from_members([(self.name.clone(), member)]));
-            });
+        if member.is_some_and(|it| it.version > 0 && it.address != self.address) {
+            self.address_correction.call_once(|| self.announce_address());
+        }
+    }
+
+    /// Makes the other processes use this store's address if the one that they know does not answer.
+    fn announce_address(&self) {
+        if let Some(mut member) = self.topology.get_membership().members.remove(&self.name) {
+            member.replace_address(self.address.clone());
+            self.topology.merge_membership(Membership::from_members([(self.name.clone(), member)]));
         }
     }
 

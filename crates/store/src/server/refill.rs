@@ -8,6 +8,7 @@
 //! domains. Only then may the next disk be replaced (`journal/decisions/store-readiness.md`).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -23,6 +24,8 @@ use crate::topology::StoreHandle;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A comparison is repeated after this many times its duration.
 const PAUSE_FACTOR: u32 = 4;
+/// An empty store cannot tell whether its address is new. It announces it after this time without a copy.
+const FIRST_COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The result of the comparison with one other store.
 pub(super) enum RefillState {
@@ -109,7 +112,14 @@ impl Store {
             objects.extend(self.select_incomplete_objects(page, source).await);
         }
         let (mut request_time, mut request_delay) = (Instant::now(), self.tuning.repair_interval);
+        let first_copy_deadline = Instant::now() + FIRST_COPY_TIMEOUT;
         while let Some(first) = objects.first() {
+            if self.disk.is_refilling()
+                && Instant::now() >= first_copy_deadline
+                && !self.is_address_known.swap(true, Relaxed)
+            {
+                self.announce_address();
+            }
             // A repair round skips new objects and does not repeat a failed copy, and a long pause
             // follows it.
             if request_time.elapsed() >= request_delay {
