@@ -1,6 +1,6 @@
 // `replica.beginEdit`: a handle that bases each write on all of its earlier reads.
 
-import { ON_READ_TOKENS, REBASE_READ_TOKENS, SYNC_WITHOUT_REPORT } from "./internal.js";
+import { ON_READ_TOKENS, REBASE_READ_TOKENS, RETURN_READ_TOKEN, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkString, listReadTokens } from "./options.js";
 
 const isTokenConflict = (error) => error.conflict?.kind === "ReadTokenChanged" && !error.mayBeApplied;
@@ -59,9 +59,10 @@ export class Edit {
 
   #runScript(method, sql, parameters, options) {
     return this.#runWrite(options, async (write) => {
-      const result = await this.#replica[method](sql, parameters, write.options);
+      const result = await this.#replica[method](sql, parameters, { ...write.options, [RETURN_READ_TOKEN]: true });
       await this.#finishWrite(write, result);
-      return this.#recordRead(result);
+      // A later write that is already running is not based on this token, and so would count as a change.
+      return result.status === "read" || write.number === this.#startedWriteCount ? this.#recordRead(result) : result;
     });
   }
 

@@ -9,6 +9,8 @@ export const REBASE_READ_TOKENS = Symbol.for("lazypage.REBASE_READ_TOKENS");
 export const HIDE_RETRY = Symbol.for("lazypage.HIDE_RETRY");
 /** An option of `query`. The read leaves out a write whose outcome a call awaits. */
 export const ISOLATE = Symbol.for("lazypage.ISOLATE");
+/** An option of `execute` and `queue`. The result of a script that writes has the read token of its last query. */
+export const RETURN_READ_TOKEN = Symbol.for("lazypage.RETURN_READ_TOKEN");
 /** An option of `transaction`. This function receives the read tokens of the transaction's queries when it ends. */
 export const ON_READ_TOKENS = Symbol.for("lazypage.ON_READ_TOKENS");
 /** An option of `transaction`. It syncs under a reservation, which delays the volume's other writers until the commit. */

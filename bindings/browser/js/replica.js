@@ -4,7 +4,7 @@ import { Edit } from "./edit.js";
 import { encodeJson } from "./encoding.js";
 import { startFollowing } from "./following.js";
 import { applyMigrations, parseMigrations } from "./drizzle-migrations.js";
-import { HIDE_RETRY, ISOLATE, ON_READ_TOKENS, REBASE_READ_TOKENS, RESERVE, SYNC_WITHOUT_REPORT } from "./internal.js";
+import { HIDE_RETRY, ISOLATE, ON_READ_TOKENS, REBASE_READ_TOKENS, RESERVE, RETURN_READ_TOKEN, SYNC_WITHOUT_REPORT } from "./internal.js";
 import { checkDefinedValues, checkFunction, checkOptions, checkString, createSource, listReadTokens } from "./options.js";
 import { runTransaction } from "./transaction.js";
 
@@ -158,7 +158,7 @@ class Replica extends EventTarget {
     // The id makes it safe to send the call again, to the next owner.
     const { mode, retry = false, background = false, transactionId = crypto.randomUUID() } = options;
     checkString("transactionId", transactionId);
-    const call = { method: "write", source, mode, basedOn: listReadTokens(options), retry, background, hidesRetry: options[HIDE_RETRY], transactionId };
+    const call = { method: "write", source, mode, basedOn: listReadTokens(options), retry, background, hidesRetry: options[HIDE_RETRY], needsReadToken: options[RETURN_READ_TOKEN], transactionId };
     try {
       return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
     } catch (error) {

@@ -34,6 +34,9 @@ pub struct Write {
     background: bool,
     #[serde(default)]
     hides_retry: bool,
+    /// Set by an edit, which must know what the result has shown.
+    #[serde(default)]
+    needs_read_token: bool,
     /// Set by `queue`, which does not wait for the outcome.
     is_queued: bool,
     /// Set if this owner or an earlier one has started the call before.
@@ -74,7 +77,13 @@ impl Dispatcher {
         let is_resent = write.is_resent && !is_read_only_script(&script);
         let (kept_refusals, is_queued) = (&self.kept_refusals, write.is_queued);
         let call = WriteCall { replica, kept_refusals, caller, id, script, options, is_queued };
-        let result = if is_resent { call.resume_write()? } else { call.start_write()? };
+        let mut result = if is_resent { call.resume_write()? } else { call.start_write()? };
+        if write.needs_read_token && result.read_token.is_none() {
+            let mut settings = replica.get_settings().clone();
+            settings.set_local_only(is_queued);
+            let replica = replica.with_settings(settings);
+            result.read_token = replica.create_result_token(&call.script, &result.rows);
+        }
         Ok(json::convert_write_result(&WriteResult { transaction_id: Some(id), ..result }))
     }
 

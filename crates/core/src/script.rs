@@ -116,6 +116,10 @@ pub struct Script {
     /// Set if the SQLite extension has derived it from pages.
     #[serde(with = "crate::decoded_size::counted_box")]
     pub derivation: Option<Box<Derivation>>,
+    /// The built-in functions and collations that the application has replaced, in lowercase and separated
+    /// by commas. A collation has the prefix `collate `. Only a `strict` run may use them.
+    #[serde(with = "crate::format::Optional::<14>")]
+    pub replaced_builtins: String,
 }
 
 impl Script {
@@ -130,6 +134,7 @@ impl Script {
             write_set: Box::default(),
             derivation: None,
             basis: self.basis.clone(),
+            replaced_builtins: self.replaced_builtins.clone(),
             ..*self
         };
         if self.is_recorded() {

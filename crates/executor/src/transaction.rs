@@ -31,6 +31,8 @@ mod statement;
 
 /// A recording lists and sorts a key for each reserved block, outside SQLite's limits.
 const MEMORY_BYTES_PER_BLOCK: usize = 128;
+/// The names of all built-in functions fit several times.
+const MAX_BUILTIN_NAME_BYTES: usize = 16 << 10;
 
 /// What the caller does with a statement's rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +46,8 @@ pub struct Transaction {
     deny_ddl: bool,
     deny_writes: bool,
     allowed_functions: Option<&'static [&'static str]>,
+    /// See [`Script::replaced_builtins`].
+    replaced_builtins: String,
     discard_changes: bool,
     skip_row_guards: bool,
     is_sandboxed: bool,
@@ -86,6 +90,12 @@ impl Transaction {
         explains_conflicts: bool,
     ) -> Result<Self> {
         check_expectation_sizes(script)?;
+        let name_bytes = script.replaced_builtins.len();
+        check_limit(
+            "the size of `replaced_builtins` in bytes",
+            name_bytes,
+            MAX_BUILTIN_NAME_BYTES,
+        )?;
         if let (Some(sandbox), RowidSource::Reserved(reservation)) = (sandbox, &script.rowids)
             && options.mode.is_recording()
         {
@@ -98,6 +108,7 @@ impl Transaction {
             deny_ddl: options.deny_ddl,
             deny_writes: options.deny_writes,
             allowed_functions: options.allowed_functions,
+            replaced_builtins: script.replaced_builtins.clone(),
             discard_changes: options.discard_changes,
             skip_row_guards: options.skip_row_guards,
             is_sandboxed: sandbox.is_some(),
@@ -265,6 +276,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         settings: script.settings,
         reuse_check: script.reuse_check,
         derivation: script.derivation.clone(),
+        replaced_builtins: script.replaced_builtins.clone(),
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
         basis: script.basis.clone(),

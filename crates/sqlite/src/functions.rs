@@ -97,13 +97,28 @@ impl UserDefinitions {
 
     /// Returns one of these functions or collations that has the name of a built-in one.
     pub fn find_builtin_name(&self) -> Option<String> {
+        self.iterate_builtin_names().next().map(|(name, _)| name)
+    }
+
+    /// Returns the value for `Script::replaced_builtins`.
+    pub fn format_builtin_names(&self) -> String {
+        let names = self.iterate_builtin_names();
+        let names = names.map(
+            |(name, is_collation)| if is_collation { format!("collate {name}") } else { name },
+        );
+        Vec::from_iter(names).join(",")
+    }
+
+    /// Each name has a flag that says whether it is a collation's.
+    fn iterate_builtin_names(&self) -> impl Iterator<Item = (String, bool)> {
         // SAFETY: `name` is NUL-terminated.
         let is_builtin =
             |name: &&CString| unsafe { lazypage_sqlite3_is_builtin_function(name.as_ptr()) } != 0;
         let collations = (self.collations.keys())
             .filter(|name| [c"binary", c"nocase", c"rtrim"].contains(&name.as_c_str()));
         let functions = self.functions.keys().map(|(name, _)| name).filter(is_builtin);
-        functions.chain(collations).next().map(|name| name.to_string_lossy().into_owned())
+        let names = functions.map(|name| (name, false)).chain(collations.map(|name| (name, true)));
+        names.map(|(name, is_collation)| (name.to_string_lossy().into_owned(), is_collation))
     }
 
     /// Returns whether it has the collation or function `name`.

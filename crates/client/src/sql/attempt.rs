@@ -239,6 +239,9 @@ impl Replica {
     /// Returns `script` with everything that determines its result.
     pub(super) fn prepare_script(&self, script: &Script, attempt: &Attempt) -> Script {
         let mut script = self.pin_script_environment(script);
+        if let Some(definitions) = &self.settings.definitions {
+            script.replaced_builtins = definitions.format_builtin_names();
+        }
         if !attempt.has_final_rowids() {
             script.rowids = RowidSource::Native;
         }

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Result,
-    script::{ReadToken, Script, Statement, tokens::tokenize},
+    script::{
+        Counters, ReadToken, Rows, Script, Statement, is_placeholder,
+        tokens::{Token, tokenize},
+    },
 };
 use lazypage_executor::{is_terminal_error, may_write};
 
@@ -24,13 +27,20 @@ impl Session {
     /// Returns the token of the queries of `script` on the session's view. It is not completed.
     pub(super) fn create_query_token(&mut self, script: &Script) -> Result<ReadToken> {
         let mut token = ReadToken::default();
-        for statement in script.statements.iter().filter(|it| is_query(it)) {
+        for (index, statement) in script.statements.iter().enumerate().filter(|it| is_query(it.1)) {
+            let mut settings = script.settings;
+            let recorded =
+                script.write_set.details.statements.get(index).and_then(|it| it.counters);
+            // A placeholder names no row after the commit.
+            if let Some(counters) = recorded.filter(|it| !is_placeholder(it.last_insert_rowid)) {
+                settings.counters = counters;
+            }
             let query = Script {
                 statements: vec![Statement { expect: None, ..statement.clone() }],
                 parameters: script.parameters.clone(),
                 time_ms: script.time_ms,
                 seed: script.seed,
-                settings: script.settings,
+                settings,
                 ..Script::default()
             };
             match self.run_script(&Arc::new(query), create_read_options()) {
@@ -61,6 +71,45 @@ impl Replica {
     /// keeps those results only for its latest writes.
     pub fn rebase_read_token(&self, token: ReadToken) -> ReadToken {
         self.engine.rebase_token(token, false)
+    }
+
+    /// Returns the token of the last statement of the write `script`, if that is a query and has returned
+    /// `rows`. If the replica shows other rows by now, every write that is based on the token conflicts.
+    pub fn create_result_token(&self, script: &Script, rows: &Rows) -> Option<ReadToken> {
+        /// A query that names one of these can return other rows on the same data.
+        const VOLATILE_NAMES: [&str; 13] = [
+            "random",
+            "randomblob",
+            "changes",
+            "total_changes",
+            "current_date",
+            "current_time",
+            "current_timestamp",
+            "date",
+            "time",
+            "datetime",
+            "julianday",
+            "unixepoch",
+            "strftime",
+        ];
+        let statement = script.statements.last().filter(|it| is_query(it) && !rows.is_truncated)?;
+        let mut settings = self.settings.clone();
+        let last_insert_rowid = Some(rows.last_insert_rowid).filter(|it| !is_placeholder(*it))?;
+        settings.set_counters(Counters { last_insert_rowid, ..Counters::default() });
+        let (statements, parameters) = (vec![statement.clone()], script.parameters.clone());
+        let query =
+            Script { statements, parameters, settings: script.settings, ..Script::default() };
+        let is_volatile = |token: Token| VOLATILE_NAMES.iter().any(|name| token.is_keyword(name));
+        let mut result =
+            self.with_settings(settings).query_script(&query, Default::default()).ok()?;
+        if result.rows.rows != rows.rows && !tokenize(&statement.sql).any(is_volatile) {
+            let expectations =
+                result.read_token.queries.iter_mut().flat_map(|it| &mut it.statement.expect);
+            expectations
+                .flat_map(|it| &mut it.result)
+                .for_each(|it| (it.digest, it.sample) = (!it.digest, None));
+        }
+        Some(result.read_token)
     }
 
     /// Returns whether a read that may use the network would first wait for a newer snapshot or an outcome.

@@ -70,6 +70,27 @@ impl Transaction {
         Ok(())
     }
 
+    /// The schema of this run decides what a statement uses, for example through an index.
+    fn check_replaced_builtins(&self, prepared: &PreparedStatement) -> Result<()> {
+        if self.is_local || self.replaced_builtins.is_empty() {
+            return Ok(());
+        }
+        for (name, is_collation) in prepared.compiled.list_used_names() {
+            let is_match = |replaced: &str| match replaced.strip_prefix("collate ") {
+                Some(collation) => is_collation && collation.eq_ignore_ascii_case(&name),
+                None => !is_collation && replaced.eq_ignore_ascii_case(&name),
+            };
+            if self.replaced_builtins.split(',').any(is_match) {
+                bail!(
+                    SqlError,
+                    "{name} is defined by the application, so the server cannot run it; use it only \
+                     in reads and in strict mode"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a statement before it runs.
     pub(super) fn check_statement(
         &self,
@@ -83,6 +104,7 @@ impl Transaction {
         {
             bail!(LimitExceeded, "the function {name} is not in `allowed_functions`");
         }
+        self.check_replaced_builtins(prepared)?;
         if self.deny_writes && prepared.is_write {
             bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
         }

@@ -63,6 +63,7 @@ pub fn shorten_script(script: &Script, byte_limit: usize) -> Script {
         rowids: script.rowids.clone(),
         write_set: Box::default(),
         basis: script.basis.clone(),
+        replaced_builtins: String::new(),
         ..*script
     };
     shortened.to_wire()

@@ -1,0 +1,18 @@
+# K827: an edit does not protect a row that it reads back with its write
+
+Status: fixed
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A form was loaded by `edit.execute("UPDATE ...; SELECT ...")`, or in a transaction by `WHERE id = last_insert_rowid()`. Its next save overwrote another device's change.
+
+**Cause.** A script that writes returned no read token. The token of a transaction ran each query with the counters of the transaction's start, and so stated "no row".
+
+**Fix.** After an edit's script, the replica runs its last query again, and returns that token. If the rows differ from those that the script has returned, the token always conflicts.
+A transaction's token uses the counters that each query has recorded.
+
+**Limits.** These are not protected: the rows of RETURNING, a last query that uses a `bind` name or lacks pages offline, the counter of a placeholder, and a script that another save of the edit overlaps.
+
+**Cost.** Such a script waits for one more read, which can wait for the sync in its reply.
+
+**Case.** `browser/k827_edit_ignores_reads_of_its_writes`.
