@@ -53,6 +53,7 @@ impl ReplicaState {
         };
         entry.is_retry
             && entry.is_queued()
+            && !entry.is_guarded_force
             && ((effects.lacks_expectations && entry.mode != WriteMode::Script)
                 || (effects.lacks_read_token && may_have_token()))
     }

@@ -36,7 +36,9 @@ for sql, is_queued, action in itertools.product(NEWER_WRITES, (False, True), ("m
     if not is_queued:
         device.sync()
     device.force_write(write.transaction_id)
-    failed_writes = device.sync().conflicts
+    report = device.sync()
+    assert not report.forced, "only the force of another copy of the replica is listed there"
+    failed_writes = report.conflicts
     for write in failed_writes:
         if action == "force":
             device.force_write(write.transaction_id)
