@@ -39,6 +39,9 @@ The checker saw another tag, and took the row for a replaced one.
 That is the rule for own writes in [row-identity.md](row-identity.md), which release 0.4.0 has too: the application stated the key in both writes.
 The exemption requires that the found row is from an upsert of that explicit key, in a `script` write that was queued when the later write ran.
 
+## `is_seen_by_omitted_deletion`
+A resolution can leave out a deletion, and merge a later insert of that key by column. See [K905](../bugs/bug-k905-checker-ignores-omitted-deletion.md).
+
 ## Rejected
 | Option | Why not |
 | --- | --- |

@@ -119,6 +119,32 @@ impl Audit<'_> {
         })
     }
 
+    /// Returns whether the write of `lsn` has inserted the row `key` on the device, after the local run of
+    /// an earlier write of its resolution had deleted that row with `value`. A resolution can leave out
+    /// that deletion, and the insert then overwrites the values that the deletion has seen.
+    fn is_seen_by_omitted_deletion(
+        &self,
+        lsn: Lsn,
+        key: &RowKey,
+        column_index: usize,
+        value: &Value,
+    ) -> bool {
+        let write_index = self.commits[&lsn];
+        let write = &self.log.writes[write_index];
+        let find_local_change =
+            |index: usize| self.log.writes[index].local_changes.as_ref()?.get(key);
+        let is_omitted_deletion = |index: usize| {
+            let earlier = &self.log.writes[index];
+            let Some((Some(old), None)) = find_local_change(index) else { return false };
+            let changes = self.commit_lsns.get(&index).and_then(|it| self.changes.get(it));
+            old.get(column_index) == Some(value)
+                && have_common_resolution(earlier, write)
+                && !matches!(changes.and_then(|it| it.get(key)), Some((_, None)))
+        };
+        matches!(find_local_change(write_index), Some((None, Some(_))))
+            && (0..write_index).any(is_omitted_deletion)
+    }
+
     /// Another device's value may be replaced only if the local run saw it or a conflict showed
     /// it.
     fn check_overwritten_values(
@@ -142,6 +168,7 @@ impl Audit<'_> {
                 if is_own
                     || local_old.is_some_and(|it| it.get(index) == value)
                     || value.is_some_and(|it| self.is_assigned_earlier(lsn, write, key, index, it))
+                    || value.is_some_and(|it| self.is_seen_by_omitted_deletion(lsn, key, index, it))
                 {
                     continue;
                 }
@@ -201,9 +228,12 @@ impl Audit<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::catch_unwind;
+
     use super::*;
     use crate::{
-        audit::fixtures::{create_audit, create_resolution, create_write, get_success},
+        audit::fixtures::{create_audit, create_job, create_resolution, create_write, get_success},
+        content::Change,
         schema::Template,
         workload::{INITIAL_LSN, Log},
     };
@@ -240,5 +270,57 @@ mod tests {
         for (index, mutate) in mutations.into_iter().enumerate() {
             assert!(!is_exempt(mutate), "mutation {index}");
         }
+    }
+
+    /// Checks a commit that replaces the status 'open' of another device, in job 2. Write 1 has deleted
+    /// that job on the device, and write 2 has inserted it. `mutate` changes the writes.
+    fn check_reinserted_row(mutate: fn(&mut [Write]), is_deletion_committed: bool) {
+        let key = ("job", RowId::Rowid(2));
+        let create_changes = |old, new| Changes::from([(key.clone(), (old, new))]);
+        let (base, mine) = (Some(create_job("open", 3)), Some(create_job("done", 3)));
+        let mut log = Log::default();
+        log.writes = Vec::from_iter((0..3).map(|_| create_write(&[])));
+        log.writes[0].device_index = 1;
+        log.writes[1].local_changes = Some(create_changes(base.clone(), None));
+        log.writes[2].local_changes = Some(create_changes(None, mine.clone()));
+        for write in &mut log.writes[1..] {
+            write.fate.resolutions.push(create_resolution(1, Vec::new()));
+        }
+        mutate(&mut log.writes);
+        let (mut audit, lsn) = (create_audit(&log), INITIAL_LSN + 1);
+        audit.commits = [(INITIAL_LSN, 0), (lsn, 2)].into();
+        audit.changes.insert(INITIAL_LSN, create_changes(None, base.clone()));
+        if is_deletion_committed {
+            audit.commit_lsns.insert(1, INITIAL_LSN - 1);
+            audit.changes.insert(INITIAL_LSN - 1, create_changes(base.clone(), None));
+        }
+        audit.check_resolved_commit(lsn, &log.writes[2], &create_changes(base, mine));
+    }
+
+    fn get_local_change(write: &mut Write) -> &mut Change {
+        write.local_changes.as_mut().unwrap().values_mut().next().unwrap()
+    }
+
+    #[test]
+    fn insert_overwrites_only_what_an_omitted_deletion_of_its_resolution_has_seen() {
+        check_reinserted_row(|_| {}, false);
+        let mutations: [fn(&mut [Write]); 6] = [
+            |it| get_local_change(&mut it[1]).0 = Some(create_job("paused", 3)),
+            |it| get_local_change(&mut it[1]).1 = Some(create_job("open", 4)),
+            |it| get_local_change(&mut it[2]).0 = Some(create_job("paused", 3)),
+            |it| it[1].fate.resolutions[0] = create_resolution(2, Vec::new()),
+            |it| it[1].local_changes = None,
+            |it| {
+                let change = get_local_change(&mut it[1]).clone();
+                it[1].local_changes = Some([(("job", RowId::Rowid(3)), change)].into());
+            },
+        ];
+        let assert_violation = |mutate, is_deletion_committed| {
+            let result = catch_unwind(move || check_reinserted_row(mutate, is_deletion_committed));
+            let message = result.unwrap_err().downcast::<String>().unwrap();
+            assert!(message.contains("which was not shown"), "{message}");
+        };
+        mutations.into_iter().for_each(|mutate| assert_violation(mutate, false));
+        assert_violation(|_| {}, true);
     }
 }
