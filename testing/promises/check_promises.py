@@ -106,6 +106,19 @@ REQUIRED_COUNTS = (
 RARE_COUNTS = ("conflict listings checked", "returned rowids checked")
 LONG_RUN_SECONDS = 120
 
+PORT_COUNT = 55
+# `cluster up` and the Rust tests reserve random blocks of these (crates/cluster/src/ports.rs).
+AUTOMATIC_PORTS = range(10_240, 16_384)
+
+
+def parse_base_port(text: str) -> int:
+    """Refuses ports that another cluster could take while one of these servers is stopped."""
+    if AUTOMATIC_PORTS.start - PORT_COUNT < (port := int(text)) < AUTOMATIC_PORTS.stop:
+        raise argparse.ArgumentTypeError(
+            f"the {PORT_COUNT} ports from {port} overlap {AUTOMATIC_PORTS}, used by `cluster up`"
+        )
+    return port
+
 
 def print_fault_statistics(events: list[Event]) -> None:
     """Prints the longest interval between a probe's commits around each fault, on any shard."""
@@ -162,7 +175,12 @@ def parse_options() -> argparse.Namespace:
         metavar="KIND",
         help="violation kinds that are printed, but do not fail the run",
     )
-    parser.add_argument("--base-port", type=int, default=15000, help="the first of 55 ports")
+    parser.add_argument(
+        "--base-port",
+        type=parse_base_port,
+        default=8200,
+        help=f"the first of {PORT_COUNT} ports",
+    )
     faults = [*SINGLE_FAULTS, *COMBINED_FAULTS, *OPTIONAL_FAULTS, "none"]
     parser.add_argument(
         "--faults",
