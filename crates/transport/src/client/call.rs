@@ -17,11 +17,15 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{EncodedRequest, ReplyEvent, ReplyEvents};
-use super::pool::{ConnectionPool, SharedConnection, Target};
+use super::pool::{
+    ConnectionPool, MIN_HEDGE_MARGIN, SharedConnection, Target, compute_max_hedge_margin,
+};
 
 /// Frames that are decoded ahead of the caller.
 const FRAME_QUEUE_LENGTH: usize = 8;
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// If more attempts of a call get no answer, the cause is probably the device's link.
+const MAX_SUSPECTING_ATTEMPT_COUNT: u32 = 2;
 /// A request that is unacknowledged for two round trips plus this is sent to another node.
 const UNACKNOWLEDGED_MARGIN: Duration = Duration::from_millis(300);
 /// The same, for a request that the node has received and not answered.
@@ -95,6 +99,10 @@ struct CallState {
     /// Each connection that has not acknowledged the request in time, with its received bytes then.
     silent_connections: Vec<(SharedConnection, u64)>,
     last_error: Option<Error>,
+    /// The first target, until it fails or the call has an answer.
+    awaited_target: Option<Target>,
+    /// Whether the awaited target has reacted, and the call has not timed out since.
+    has_reaction: bool,
 }
 
 fn has_endpoint(targets: &[Target], endpoint_index: usize) -> bool {
@@ -116,6 +124,13 @@ impl CallState {
             self.attempted_targets.clone_from(&self.active_targets);
         }
         is_exhausted
+    }
+
+    fn record_error(&mut self, target: Target, error: &Error) {
+        self.awaited_target.take_if(|awaited| *awaited == target);
+        if self.last_error.as_ref().is_none_or(|last_error| last_error.kind.is_transient()) {
+            self.last_error = Some(error.clone());
+        }
     }
 
     /// Call it when the call has an answer. The link then works, so a connection that is still silent
@@ -143,6 +158,22 @@ struct Attempt {
     leader_index: Option<usize>,
 }
 
+/// A call that times out or is cancelled before a hedge can answer must not leave the next one
+/// to the same silent node.
+impl Drop for Call {
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        let Some(target) = state.awaited_target.filter(|_| !state.has_reaction) else { return };
+        let min_silence =
+            2 * self.pool.lock_memory().get_rtt().unwrap_or_default() + MIN_HEDGE_MARGIN;
+        if state.attempt_count <= MAX_SUSPECTING_ATTEMPT_COUNT
+            && state.progress_time.elapsed() >= min_silence.min(self.options.timeout)
+        {
+            self.pool.record_unanswered_call(target);
+        }
+    }
+}
+
 impl Call {
     fn new(
         pool: Arc<ConnectionPool>,
@@ -159,6 +190,8 @@ impl Call {
             active_targets: Vec::new(),
             silent_connections: Vec::new(),
             last_error: None,
+            awaited_target: None,
+            has_reaction: false,
         };
         Self {
             pool,
@@ -218,7 +251,9 @@ impl Call {
             result = operation => result,
             () = wait_for_timeout => {
                 let timeout = self.options.timeout;
-                Err(match self.state.lock().last_error.take() {
+                let mut state = self.state.lock();
+                state.has_reaction = false;
+                Err(match state.last_error.take() {
                     Some(error) if !error.kind.is_transient() => error,
                     Some(error) => error!(Unavailable, "no reply within {timeout:?}; {}", error.message),
                     None => error!(Unavailable, "no reply within {timeout:?}"),
@@ -231,19 +266,18 @@ impl Call {
         self.state.lock().progress_time = Instant::now();
     }
 
+    fn record_reaction(&self, target: Target) {
+        let mut state = self.state.lock();
+        state.progress_time = Instant::now();
+        state.has_reaction |= state.awaited_target == Some(target);
+    }
+
     /// Excludes the `duration` for which a failed attempt was making progress from the timeout.
     fn extend_timeout(&self, duration: Duration) {
         let mut state = self.state.lock();
         if !duration.is_zero() && state.extension_count < MAX_EXTENSION_COUNT {
             state.extension += duration;
             state.extension_count += 1;
-        }
-    }
-
-    fn record_error(&self, error: &Error) {
-        let last_error = &mut self.state.lock().last_error;
-        if last_error.as_ref().is_none_or(|last_error| last_error.kind.is_transient()) {
-            *last_error = Some(error.clone());
         }
     }
 
@@ -332,14 +366,19 @@ impl Call {
             targets.make_contiguous().sort_by_key(was_tried);
         }
         let report_attempt = |target, error: Option<&Error>| match error {
-            Some(error) => self.record_error(error),
+            Some(error) => self.state.lock().record_error(target, error),
             None => {
                 let mut state = self.state.lock();
+                if state.attempt_count == 0 {
+                    state.awaited_target = Some(target);
+                }
                 state.attempt_count = state.attempt_count.saturating_add(1);
                 state.attempted_targets.push(target);
             }
         };
-        self.pool.acquire_connection(targets, Some(&self.request), report_attempt).await
+        self.pool
+            .acquire_connection(targets, Some(&self.request), self.options.timeout, report_attempt)
+            .await
     }
 
     async fn run_attempt(
@@ -371,7 +410,7 @@ impl Call {
                     attempt.connection.confirm_request(&self.request);
                 }
                 let mut state = self.state.lock();
-                state.last_error = None;
+                (state.last_error, state.awaited_target) = (None, None);
                 state.close_silent_connections();
                 state.active_targets.retain(|active| *active != target);
                 self.pool.record_answer(
@@ -386,7 +425,7 @@ impl Call {
         self.state.lock().active_targets.retain(|active| *active != target);
         self.extend_timeout(attempt.advance_time - start_time);
         let error = self.pool.add_target(target, error);
-        self.record_error(&error);
+        self.state.lock().record_error(target, &error);
         Err(error)
     }
 
@@ -420,8 +459,10 @@ impl Call {
             if std::mem::take(&mut attempt.has_partial_frame) {
                 attempt.advance_time = Instant::now();
             }
-            let margin =
-                if attempt.is_uploaded { UNANSWERED_MARGIN } else { UNACKNOWLEDGED_MARGIN };
+            let margin = match attempt.is_uploaded {
+                true => UNANSWERED_MARGIN,
+                false => UNACKNOWLEDGED_MARGIN.min(compute_max_hedge_margin(self.options.timeout)),
+            };
             let stall_time = attempt.advance_time + 2 * attempt.connection.get_rtt() + margin;
             let event = if may_hedge || !attempt.is_uploaded {
                 let check_time =
@@ -444,7 +485,7 @@ impl Call {
                     return Err(error);
                 }
                 Some(Some(Ok(event))) => {
-                    self.record_progress();
+                    self.record_reaction(attempt.target);
                     attempt.is_uploaded = true;
                     if let ReplyEvent::Data(data) = event {
                         attempt.decoder.push_bytes(&data);
@@ -457,7 +498,7 @@ impl Call {
                         attempt.connection.get_received_bytes(),
                     );
                     if !attempt.is_uploaded && received_bytes > previous_bytes {
-                        self.record_progress();
+                        self.record_reaction(attempt.target);
                         attempt.advance_time = Instant::now();
                     } else if may_hedge && Instant::now() >= stall_time {
                         may_hedge = false;

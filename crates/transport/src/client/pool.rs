@@ -44,6 +44,8 @@ const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(55);
 /// Added to twice the known round-trip time to give the delay before each further one. It is also
 /// the least delay, because a busy node may be slow to answer.
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
+/// Limits the needless hedges of a call whose timeout is very short.
+pub(super) const MIN_HEDGE_MARGIN: Duration = Duration::from_millis(50);
 /// A subscription never releases its stream, and a node allows 64 streams per connection.
 const MAX_SUBSCRIPTIONS_PER_CONNECTION: usize = 32;
 const HINTS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -103,6 +105,11 @@ struct PooledConnection {
     subscriptions: Vec<Weak<EncodedRequest>>,
 }
 
+/// Returns the longest wait beyond two round trips that leaves a hedge time within `timeout`.
+pub(super) fn compute_max_hedge_margin(timeout: Duration) -> Duration {
+    (timeout / 3).max(MIN_HEDGE_MARGIN)
+}
+
 impl ConnectionPool {
     pub fn new(config: &ClientConfig, options: TransportOptions, runtime: Handle) -> Result<Self> {
         let mut endpoint_order: Vec<_> = (0..config.endpoints.len()).collect();
@@ -145,7 +152,7 @@ impl ConnectionPool {
             .map(|endpoint_index| Target { endpoint_index, is_https: true });
         let fetch_hints = async {
             let (_, connection) =
-                self.acquire_connection(targets.collect(), None, |_, _| {}).await?;
+                self.acquire_connection(targets.collect(), None, HINTS_TIMEOUT, |_, _| {}).await?;
             connection.fetch_hints().await
         };
         let result = tokio::time::timeout(HINTS_TIMEOUT, fetch_hints).await;
@@ -263,6 +270,13 @@ impl ConnectionPool {
         state.suspicion_times.insert(target, Instant::now());
     }
 
+    /// Makes later calls start elsewhere than on `target`, for which a call has waited until its end.
+    pub fn record_unanswered_call(&self, target: Target) {
+        self.discard_connection(target);
+        self.state.lock().endpoint_order.sort_by_key(|index| *index == target.endpoint_index);
+        self.memory.lock().demote_leader(target.endpoint_index);
+    }
+
     /// Records that `source` forwarded a call to `endpoint`. Ignores an `endpoint` that is not
     /// configured, so that no node can bypass a proxy. Returns its index.
     pub fn record_routing_hint(
@@ -340,14 +354,15 @@ impl ConnectionPool {
     /// Connects to `targets` in order, starting the next when one fails or is slow. Returns the
     /// first connection, or an error when all have failed. `report_attempt` receives each target
     /// when it is started, and again with its error. A new connection may carry `request` in its
-    /// first flight.
+    /// first flight. `timeout` is the caller's, and only shortens the delays between the starts.
     pub async fn acquire_connection(
         self: &Arc<Self>,
         mut targets: VecDeque<Target>,
         request: Option<&Arc<EncodedRequest>>,
+        timeout: Duration,
         report_attempt: impl Fn(Target, Option<&Error>),
     ) -> Result<(Target, SharedConnection)> {
-        let (mut hedge_delay, later_hedge_delay) = self.compute_hedge_delays();
+        let (mut hedge_delay, later_hedge_delay) = self.compute_hedge_delays(timeout);
         let mut handshakes = FuturesUnordered::new();
         let mut last_error = error!(Unavailable, "no endpoint remains to be tried");
         loop {
@@ -384,18 +399,23 @@ impl ConnectionPool {
     }
 
     /// Returns the delay before a call's second handshake, and before each further one.
-    fn compute_hedge_delays(&self) -> (Duration, Duration) {
+    fn compute_hedge_delays(&self, timeout: Duration) -> (Duration, Duration) {
         let default_delay = self.options.connect_hedge_delay;
         let was_refused = self.state.lock().refusal.is_some();
-        let (first_delay, later_delay) = match self.memory.lock().get_rtt() {
+        let rtt = self.memory.lock().get_rtt();
+        let max_delay = 2 * rtt.unwrap_or_default() + compute_max_hedge_margin(timeout);
+        let (first_delay, later_delay) = match rtt {
             Some(rtt) => (rtt * 9 / 8 + FIRST_HEDGE_MARGIN, 2 * rtt + HANDSHAKE_HEDGE_MARGIN),
             None => (default_delay, default_delay.max(TransportOptions::DEFAULT_HEDGE_DELAY)),
         };
         match default_delay {
             // The node is alive, and a hedge would add to the overload.
             _ if was_refused => (2 * later_delay, later_delay),
-            Duration::ZERO => (Duration::ZERO, later_delay),
-            _ => (first_delay.max(HANDSHAKE_HEDGE_MARGIN.min(default_delay)), later_delay),
+            Duration::ZERO => (Duration::ZERO, later_delay.min(max_delay)),
+            _ => {
+                let first_delay = first_delay.max(HANDSHAKE_HEDGE_MARGIN.min(default_delay));
+                (first_delay.min(max_delay), later_delay.min(max_delay))
+            }
         }
     }
 

@@ -67,6 +67,23 @@ async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn call_that_times_out_before_its_hedge_makes_later_ones_avoid_its_node() {
+    for protocol in [Protocol::Quic, Protocol::Https] {
+        let cluster = TestCluster::start(2).await;
+        let transport = NativeTransport::new(&cluster.build_config(protocol)).unwrap();
+        let current_index = find_current_node(&cluster, &transport).await;
+        *cluster.handlers[current_index].behavior.lock() = Behavior::Stall;
+        let options = || CallOptions::new(Duration::from_millis(300));
+        let mut call_count = 0;
+        while verify_reply(transport.start_call(build_envelope(1, 1), options()), 1).await.is_err()
+        {
+            call_count += 1;
+            assert!(call_count < 50, "{protocol:?}: the stalled node got every call");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn overloaded_attempt_does_not_cancel_an_admitted_one() {
     let error = error!(Overloaded, "no memory");
     let undecided = Frame::Undecided { id: Default::default(), error: error.clone() };
