@@ -1,7 +1,8 @@
 //! The memory of a node's requests: their decoded form, and the pages that they hold.
 //!
 //! A request that does not fit gets `Overloaded`. It never waits, since it may hold memory already.
-//! Large requests leave an eighth of the budget to small ones, and those of one volume take half.
+//! Large requests leave an eighth of the budget to small ones. The requests of one volume take half,
+//! beyond a sixteenth for its small writes and one for its other small requests.
 //! Writes can wait for a migration, which needs fetches, so a volume's other requests always have an eighth.
 //!
 //! Invariant: `used_bytes` is the sum of all reservations, and at most `capacity_bytes`.
@@ -22,6 +23,8 @@ use crate::admission::create_overload_error;
 
 /// A reservation above this size is large.
 const SMALL_BYTES: usize = 256 << 10;
+/// Volumes share these counters by their hash, so that a small request takes no lock.
+const SMALL_COUNTER_COUNT: usize = 1024;
 const MAX_UNCHARGED_FRAME_BYTES: usize = 16 << 10;
 const MAX_UNCHARGED_RESULT_BYTES: usize = 1 << 10;
 
@@ -48,6 +51,8 @@ pub struct MemoryBudget {
     used_bytes: AtomicUsize,
     /// The large reservations of each volume and class that has any.
     large_bytes: Mutex<HashMap<ShareKey, usize>>,
+    /// The small reservations of the classes `Write` and `Other`.
+    small_bytes: Box<[[AtomicUsize; 2]]>,
     /// The part of `used_bytes` that waiting watchers hold.
     watcher_bytes: AtomicUsize,
 }
@@ -69,10 +74,21 @@ fn get_large_bytes(byte_count: usize) -> usize {
     if byte_count > SMALL_BYTES { byte_count } else { 0 }
 }
 
+fn get_small_bytes(byte_count: usize) -> usize {
+    byte_count - get_large_bytes(byte_count)
+}
+
+/// Returns the large reservations that count for the half of `volume`.
+fn sum_large_bytes(large_bytes: &HashMap<ShareKey, usize>, volume: VolumeKey) -> usize {
+    let classes = [RequestClass::Write, RequestClass::Migration, RequestClass::Other];
+    classes.into_iter().filter_map(|class| large_bytes.get(&(volume, class))).sum()
+}
+
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         let (used_bytes, large_bytes, watcher_bytes) = Default::default();
-        Arc::new(Self { capacity_bytes, used_bytes, large_bytes, watcher_bytes })
+        let small_bytes = (0..SMALL_COUNTER_COUNT).map(|_| Default::default()).collect();
+        Arc::new(Self { capacity_bytes, used_bytes, large_bytes, small_bytes, watcher_bytes })
     }
 
     /// Returns an empty reservation for a request to `volume`.
@@ -117,24 +133,55 @@ impl MemoryBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    fn get_small_counter(&self, (volume, class): ShareKey) -> Option<&AtomicUsize> {
+        let [writes, others] = &self.small_bytes[volume as usize % SMALL_COUNTER_COUNT];
+        match class {
+            RequestClass::Write => Some(writes),
+            RequestClass::Other => Some(others),
+            RequestClass::Migration | RequestClass::Watcher => None,
+        }
+    }
+
+    /// Returns the small reservations of `share`, with `added_bytes`, beyond their sixteenth.
+    fn compute_small_excess(&self, share: ShareKey, added_bytes: usize) -> usize {
+        self.get_small_counter(share).map_or(0, |counter| {
+            (counter.load(Relaxed) + added_bytes).saturating_sub(self.capacity_bytes / 16)
+        })
+    }
+
+    fn sum_small_excess(&self, volume: VolumeKey) -> usize {
+        let classes = [RequestClass::Write, RequestClass::Other];
+        classes.into_iter().map(|class| self.compute_small_excess((volume, class), 0)).sum()
+    }
+
+    fn record_small_bytes(&self, share: ShareKey, old_bytes: usize, new_bytes: usize) {
+        let change = get_small_bytes(new_bytes).wrapping_sub(get_small_bytes(old_bytes));
+        if let Some(counter) = self.get_small_counter(share).filter(|_| change != 0) {
+            counter.fetch_add(change, Relaxed);
+        }
+    }
+
     fn try_resize(&self, share: ShareKey, old_bytes: usize, new_bytes: usize) -> bool {
         let (capacity_bytes, added_bytes) = (self.capacity_bytes, new_bytes - old_bytes);
+        let (volume, class) = share;
+        let fits_in_half =
+            |byte_count| byte_count + self.sum_small_excess(volume) <= capacity_bytes / 2;
         if new_bytes <= SMALL_BYTES {
-            return try_add_bytes(&self.used_bytes, added_bytes, capacity_bytes);
+            return (self.compute_small_excess(share, added_bytes) == 0
+                || fits_in_half(sum_large_bytes(&self.large_bytes.lock(), volume) + added_bytes))
+                && try_add_bytes(&self.used_bytes, added_bytes, capacity_bytes);
         }
-        let (mut large_bytes, (volume, class)) = (self.large_bytes.lock(), share);
-        let get_bytes = |class| large_bytes.get(&(volume, class)).copied().unwrap_or(0);
-        let class_bytes = get_bytes(class) - get_large_bytes(old_bytes) + new_bytes;
-        let classes = [RequestClass::Write, RequestClass::Migration, RequestClass::Other];
-        let other_classes = classes.into_iter().filter(|other| *other != class);
-        let volume_bytes = other_classes.map(get_bytes).sum::<usize>() + class_bytes;
+        let mut large_bytes = self.large_bytes.lock();
+        let added_large_bytes = new_bytes - get_large_bytes(old_bytes);
+        let class_bytes = large_bytes.get(&share).unwrap_or(&0) + added_large_bytes;
+        let volume_bytes = sum_large_bytes(&large_bytes, volume) + added_large_bytes;
         let is_exempt = match class {
             RequestClass::Write => false,
             RequestClass::Migration => class_bytes == new_bytes,
             RequestClass::Watcher => true,
             RequestClass::Other => class_bytes <= capacity_bytes / 8,
         };
-        let fits = (is_exempt || volume_bytes == new_bytes || volume_bytes <= capacity_bytes / 2)
+        let fits = (is_exempt || volume_bytes == new_bytes || fits_in_half(volume_bytes))
             && try_add_bytes(&self.used_bytes, added_bytes, capacity_bytes / 8 * 7);
         if fits {
             large_bytes.insert(share, class_bytes);
@@ -187,6 +234,7 @@ impl Reservation {
             let reason = format!("request_memory_bytes has no room for {byte_count} more bytes");
             return Err(create_overload_error(reason));
         }
+        self.budget.record_small_bytes(self.share, *held_bytes, *held_bytes + added_bytes);
         *held_bytes += added_bytes;
         Ok(added_bytes)
     }
@@ -195,6 +243,7 @@ impl Reservation {
         let mut held_bytes = self.byte_count.lock();
         let removed_bytes =
             get_large_bytes(*held_bytes) - get_large_bytes(*held_bytes - byte_count);
+        self.budget.record_small_bytes(self.share, *held_bytes, *held_bytes - byte_count);
         *held_bytes -= byte_count;
         self.budget.used_bytes.fetch_sub(byte_count, Relaxed);
         if removed_bytes > 0 {
@@ -269,11 +318,25 @@ mod tests {
     #[test]
     fn large_requests_leave_room_for_other_volumes_and_for_small_requests() {
         let budget = MemoryBudget::new(64 * MIB);
-        let held = [(1, MIB), (2, MIB), (3, MIB), (1, MIB / 4)]
+        let held = [(1, MIB), (2, MIB), (3, MIB), (1, MIB / 4), (2, MIB / 4)]
             .map(|(volume, byte_count)| fill_budget(&budget, volume, byte_count));
-        assert_eq!(held.each_ref().map(Vec::len), [32, 24, 0, 32]);
+        assert_eq!(held.each_ref().map(Vec::len), [32, 24, 0, 16, 16]);
         drop(held);
         assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn small_requests_of_one_volume_leave_room_for_other_volumes() {
+        let budget = MemoryBudget::new(64 * MIB);
+        for byte_count in [1 << 10, 64 << 10, SMALL_BYTES] {
+            let held = fill_budget(&budget, 1, byte_count);
+            assert_eq!(held.len() * byte_count, 36 * MIB);
+            assert_eq!(fill_budget(&budget, 2, MIB).len(), 20);
+            let growing = budget.create_reservation(2);
+            [1, MIB].into_iter().for_each(|it| growing.create_portion().add_bytes(it).unwrap());
+            [1, MIB].into_iter().for_each(|it| growing.add_bytes(it).unwrap());
+        }
+        assert!(budget.small_bytes.iter().flatten().all(|counter| counter.load(Relaxed) == 0));
     }
 
     #[test]

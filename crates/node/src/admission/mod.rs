@@ -34,6 +34,7 @@ use self::{
 };
 
 mod controller;
+mod due_times;
 mod queue;
 mod scheduler;
 mod volume_limiter;

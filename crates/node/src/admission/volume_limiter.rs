@@ -8,16 +8,13 @@
 //! Invariant: a deferred request is admitted when it returns at or after its due time. So it is
 //! refused once, however long the backlog is, and no device starves.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    ops::RangeInclusive,
-    time::Duration,
-};
+use std::{collections::HashMap, ops::RangeInclusive, time::Duration};
 
 use lazypage_core::limits::compute_retry_write_count;
 use tokio::time::Instant;
 
 use super::{
+    due_times::DueTimes,
     queue::VolumeKey,
     volume_wakes::{VolumeWakes, WakeStatus},
 };
@@ -64,10 +61,8 @@ const MAX_PERIOD: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// Covers the rounding of `retry_after`, and a device's fast clock.
 const EARLY_TOLERANCE: Duration = Duration::from_millis(50);
-/// A device that returns at its next wake, this long after its due time, keeps its position.
-const DEFERRAL_LIFETIME: Duration = Duration::from_secs(120);
-/// A volume's further requests are refused without a due time, and get no quantum.
-const MAX_DEFERRED_COUNT: usize = 1 << 14;
+/// A volume's further devices get no quantum.
+const MAX_QUANTUM_COUNT: usize = 1 << 14;
 
 /// Identifies a write across its retries. Several reads can have the same key.
 pub type RequestKey = u64;
@@ -172,9 +167,7 @@ struct VolumeLoad {
     /// The length of those periods, up to [`MEAN_SECONDS`]. The first ones replace [`INITIAL_RATE`].
     measured_seconds: f64,
     cpu_bound_end_time: Instant,
-    /// One for each deferred request of a key, in the order of the deferrals.
-    due_times: HashMap<RequestKey, VecDeque<Instant>>,
-    deferred_count: usize,
+    due_times: DueTimes,
     latest_due_time: Instant,
     quanta: HashMap<DeviceKey, Quantum>,
     wakes: VolumeWakes,
@@ -190,8 +183,7 @@ impl VolumeLoad {
             rate: INITIAL_RATE,
             measured_seconds: 0.0,
             cpu_bound_end_time: now,
-            due_times: HashMap::new(),
-            deferred_count: 0,
+            due_times: DueTimes::default(),
             latest_due_time: now,
             quanta: HashMap::new(),
             wakes: VolumeWakes::default(),
@@ -222,11 +214,12 @@ impl VolumeLoad {
         // A write can only wait for its predecessor. An early read may be another one with that key.
         let own_key = (arrival.kind == ArrivalKind::Write).then_some(arrival.key);
         let keys = arrival.predecessor_key.into_iter().chain(own_key);
-        let mut due_times = keys.filter_map(|key| self.due_times.get(&key)?.front().copied());
+        let mut due_times = keys.filter_map(|key| self.due_times.find_earliest_time(key));
         if let Some(time) = due_times.find(|time| is_pending(*time, now)) {
             return Err(time);
         }
-        let is_due = arrival.kind != ArrivalKind::PageFetch && self.take_due_time(arrival.key, now);
+        let is_due = arrival.kind != ArrivalKind::PageFetch
+            && self.due_times.take_time(arrival.key, now + EARLY_TOLERANCE);
         match self.decide_wake(arrival, now) {
             WakeStatus::Admitted => {
                 self.extend_queue(arrival.cost, now);
@@ -244,10 +237,7 @@ impl VolumeLoad {
             && !is_due
             && let Some(time) = self.assign_due_time(arrival, now)
         {
-            if self.deferred_count < MAX_DEFERRED_COUNT {
-                self.due_times.entry(arrival.key).or_default().push_back(time);
-                self.deferred_count += 1;
-            }
+            self.due_times.insert_time(arrival.key, time, now);
             return Err(time);
         }
         let writer = arrival.device.filter(|_| arrival.kind == ArrivalKind::Write);
@@ -255,14 +245,6 @@ impl VolumeLoad {
             quantum.deferral_count = 0;
         }
         Ok(class)
-    }
-
-    /// Removes a due time of `key` that has passed. Returns whether there was one.
-    fn take_due_time(&mut self, key: RequestKey, now: Instant) -> bool {
-        let Some(times) = self.due_times.get_mut(&key) else { return false };
-        let is_due = times.pop_front_if(|time| !is_pending(*time, now)).is_some();
-        self.deferred_count -= usize::from(is_due);
-        is_due
     }
 
     fn decide_wake(&mut self, arrival: Arrival, now: Instant) -> WakeStatus {
@@ -316,7 +298,7 @@ impl VolumeLoad {
     }
 
     fn insert_quantum(&mut self, device: DeviceKey, quantum: Quantum) {
-        if self.quanta.len() < MAX_DEFERRED_COUNT || self.quanta.contains_key(&device) {
+        if self.quanta.len() < MAX_QUANTUM_COUNT || self.quanta.contains_key(&device) {
             self.quanta.insert(device, quantum);
         }
     }
@@ -347,18 +329,13 @@ impl VolumeLoad {
             let weight = 1.0 - (-seconds / self.measured_seconds).exp();
             self.rate += (served_cost as f64 / seconds - self.rate) * weight;
         }
-        self.deferred_count = 0;
-        self.due_times.retain(|_, times| {
-            times.retain(|time| now < *time + DEFERRAL_LIFETIME);
-            self.deferred_count += times.len();
-            !times.is_empty()
-        });
+        self.due_times.remove_expired_times(now);
         self.quanta.retain(|_, quantum| now < quantum.start_time + QUANTUM_LIFETIME);
         self.wakes.remove_expired_wakes(now);
     }
 
     fn is_unused(&self) -> bool {
-        self.admitted_count == 0 && self.deferred_count == 0 && self.wakes.is_empty()
+        self.admitted_count == 0 && self.due_times.is_empty() && self.wakes.is_empty()
     }
 }
 

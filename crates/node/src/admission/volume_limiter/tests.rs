@@ -3,6 +3,7 @@ use std::collections::{BTreeSet, VecDeque};
 use super::*;
 use crate::admission::{
     controller::PERIOD,
+    due_times::DEFERRAL_LIFETIME,
     volume_wakes::{MAX_WAKE_COST, MIN_WAKE_INTERVAL},
 };
 
@@ -81,6 +82,25 @@ fn deferral_applies_to_early_retries_and_successors_but_not_to_reads_or_other_vo
     assert_eq!(admit(0, read, now), Ok(()));
     assert_eq!(admit(0, create_write(key, None), now + delay), Ok(()));
     assert!(admit(0, create_write(key, None), now + delay).is_err());
+}
+
+#[test]
+fn deferred_write_is_admitted_beside_abandoned_requests() {
+    for abandoned_per_second in [200, 3000] {
+        let origin = Instant::now();
+        let mut limiter = create_backlog(1000, origin);
+        let (mut keys, mut probes) = (0.., VecDeque::new());
+        for now in (0..150).map(|seconds| origin + Duration::from_secs(seconds)) {
+            while let Some((key, _)) = probes.pop_front_if(|(_, due_time)| *due_time < now) {
+                assert!(limiter.admit_request(0, create_write(key, None), 0, now).is_ok());
+            }
+            for (index, key) in (0..=abandoned_per_second).zip(&mut keys) {
+                let delay = limiter.admit_request(0, create_write(key, None), 0, now).unwrap_err();
+                probes.extend((index == 0).then_some((key, now + delay)));
+            }
+            limiter.finish_period(PERIOD, now);
+        }
+    }
 }
 
 #[test]
