@@ -18,6 +18,7 @@ Wall-clock time per poll would need no system call, but on a saturated server re
 - **The busiest shard stays.** The others go to the follower that ends lowest. If none has room, a follower passes one of its own shards on, over up to three moves.
 - **Evidence instead of a fixed delay.** The imbalance is integrated over the overload. A gap of 0.35 moves leaders after 1.5 s, and one of 0.07 after 7 s.
 - **A heavy shard stays where a failover has put it.** Its return cost a p99 of 7.9 s [after a partition](zone-failure.md#the-real-causes).
+  That broke a promise, so it [returns again](../bugs/bug-k897-busy-leadership-never-returns.md). The table below predates this.
 - **A leader that devices have learned stays.** After 2 minutes under load, a moved shard stays for 25 hours, so the next daily peak moves nothing. After a shorter
   burst most devices still know the default leader, and the shard returns. The two durations are reasoned, not measured. A new controller forgets them.
 

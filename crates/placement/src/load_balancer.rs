@@ -8,6 +8,7 @@
 //! - No move goes to a much slower disk.
 //! - A node's busiest shard moves for load only if no other can, and only to a node that has, or can
 //!   make, much more room. Any other move for load leaves its receiver below the node that it relieves.
+//! - A node that returns from a failure gets its default leaderships back, unless it would be overloaded.
 //! - No shard moves twice within `SHARD_COOLDOWN`, and no move is based on a measurement that
 //!   predates an earlier move of the same node.
 
@@ -51,6 +52,8 @@ const BUSIEST_SHARD_COOLDOWN: Duration = Duration::from_secs(300);
 const MIN_ESTABLISHED_DURATION: Duration = Duration::from_secs(120);
 /// Such a leader stays for this long after the load has ended, which includes the next daily peak.
 const ESTABLISHED_LEADER_RETENTION: Duration = Duration::from_secs(25 * 3600);
+/// A node that has returned reclaims leaderships for this long, which covers the planner's moves.
+const RECLAIM_DURATION: Duration = Duration::from_secs(60);
 
 /// For how long a shard's default leader has lacked the capacity to take it back.
 struct Displacement {
@@ -71,6 +74,10 @@ pub struct LoadBalancer {
     /// A decaying count of the moves for load.
     recent_move_count: f64,
     displacements: BTreeMap<GroupId, Displacement>,
+    /// The last time at which each reclaiming or absent node could not lead.
+    absence_times: BTreeMap<NodeId, Instant>,
+    /// Those of the previous round.
+    default_leaders: BTreeMap<GroupId, Option<NodeId>>,
 }
 
 impl LoadBalancer {
@@ -90,9 +97,11 @@ impl LoadBalancer {
         self.imbalance_seconds.retain(|node_id, _| loads.contains_key(node_id));
         let mut model = ClusterModel::new(topology, loads, leaders);
         self.shard_move_times.keys().for_each(|shard_id| model.fix_shard(*shard_id));
-        for (shard_id, leader) in model.list_retained_leaders() {
-            set_preferred_leader(topology, shard_id, leader);
-        }
+        self.absence_times.retain(|_, time| now - *time < RECLAIM_DURATION);
+        let absent_nodes =
+            topology.list_active_nodes().into_iter().filter(|id| !loads.contains_key(id));
+        self.absence_times.extend(absent_nodes.map(|id| (id, now)));
+        self.retain_leaders(topology, &mut model, now);
         self.node_move_times.keys().for_each(|node_id| model.remove_node(*node_id));
         let get_slow_time = |id| (id, self.slow_disk_times.get(&id).copied().unwrap_or(now));
         self.slow_disk_times = model.list_slow_disks().into_iter().map(get_slow_time).collect();
@@ -104,6 +113,29 @@ impl LoadBalancer {
         }
         self.relieve_nodes(topology, &mut model, elapsed, now);
         self.return_leaders(topology, &mut model, elapsed, now);
+    }
+
+    /// A move is optional if the planner has just chosen its target, to even out the numbers of shards.
+    fn retain_leaders(&mut self, topology: &mut Topology, model: &mut ClusterModel, now: Instant) {
+        let is_optional = |Move { shard_id, target, .. }| {
+            let default_leader = topology.groups[&shard_id].default_leader;
+            let is_reassigned =
+                self.default_leaders.get(&shard_id).is_some_and(|id| *id != default_leader);
+            is_reassigned && !self.absence_times.contains_key(&target)
+        };
+        for (shard_id, leader) in model.list_retained_leaders(is_optional) {
+            set_preferred_leader(topology, shard_id, leader);
+        }
+        for &target in self.absence_times.keys() {
+            for (shard_id, leader) in model.list_excess_returns(target) {
+                set_preferred_leader(topology, shard_id, leader);
+                // The measurements of `target` need time to show its heavy shard.
+                model.fix_shard(shard_id);
+                self.shard_move_times.insert(shard_id, now);
+            }
+        }
+        self.default_leaders =
+            topology.groups.iter().map(|(id, it)| (*id, it.default_leader)).collect();
     }
 
     fn relieve_nodes(
@@ -143,6 +175,7 @@ impl LoadBalancer {
                 continue;
             };
             self.recent_move_count += moves.len() as f64;
+            self.absence_times.retain(|id, _| moves.iter().all(|it| it.source != *id));
             moves.into_iter().for_each(|it| self.apply_move(topology, model, it, now));
             self.busiest_move_time = self.busiest_move_time.or(is_busiest.then_some(now));
             if is_busiest || model.compute_pressure(source) <= RELIEVED_PRESSURE {
@@ -164,6 +197,13 @@ impl LoadBalancer {
         });
         for shard_id in model.list_displaced_shards() {
             let Some((next_move, pressure)) = model.evaluate_return(shard_id) else { continue };
+            if self.absence_times.contains_key(&next_move.target)
+                && !model.is_target_busy(next_move)
+                && model.allows(&next_move)
+            {
+                self.apply_move(topology, model, next_move, now);
+                continue;
+            }
             let new_displacement = Displacement { duration: Duration::ZERO, last_time: now };
             let displacement = self.displacements.entry(shard_id).or_insert(new_displacement);
             if pressure > RETURN_PRESSURE || model.get_cost(shard_id) >= HEAVY_SHARD_COST {

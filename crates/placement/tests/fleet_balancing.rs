@@ -282,17 +282,21 @@ fn hot_shard_moves_rarely_if_every_host_of_it_withholds_cpu() {
 }
 
 #[test]
-fn hot_shard_moves_once_in_the_loss_and_return_of_its_zone() {
-    for seed in 0..SEED_COUNT {
+fn hot_shard_moves_once_in_the_loss_of_its_zone_and_once_in_its_return() {
+    for (seed, outage_s) in (0..SEED_COUNT).flat_map(|seed| [(seed, 60), (seed, 200)]) {
         let mut fleet = Fleet::new(0.3, 0.3, seed);
         fleet.run_rounds(60);
-        fleet.fail_zone(fleet.get_hot_leader());
-        let outage = fleet.run_rounds(60);
+        let leader = fleet.get_hot_leader();
+        fleet.fail_zone(leader);
+        let outage = fleet.run_rounds(outage_s);
         assert_eq!(outage.count_moves(HOT_SHARD_ID), 1, "seed {seed}: {outage:?}");
         assert!(outage.hot_overload_s <= 10.0, "seed {seed}: {outage:?}");
         fleet.failure_times.clear();
-        let summary = fleet.run_rounds(120);
-        assert_eq!(summary.count_moves(HOT_SHARD_ID), 0, "seed {seed}: {summary:?}");
+        let mut summary = fleet.run_rounds(10);
+        assert_eq!(fleet.get_hot_leader(), leader, "seed {seed}: {summary:?}");
+        let late = fleet.run_rounds(110);
+        summary.moved_shard_ids.extend(late.moved_shard_ids);
+        summary.hot_overload_s += late.hot_overload_s;
         assert!((0..SHARD_COUNT).all(|id| summary.count_moves(id) <= 1), "{summary:?}");
         assert_eq!(summary.hot_overload_s, 0.0, "seed {seed}: {summary:?}");
     }

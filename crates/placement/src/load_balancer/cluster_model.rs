@@ -7,7 +7,7 @@ use lazypage_consensus::{GroupId, NodeId};
 use crate::load::HIGH_UTILIZATION;
 use crate::{METADATA_GROUP_ID, NodeLoad, Topology};
 
-/// The cost from which a shard gets spare capacity on its node, and stays there after a failover.
+/// The cost from which a shard gets spare capacity on its node.
 pub(super) const HEAVY_SHARD_COST: f64 = 0.15;
 /// The spare capacity for a node's busiest shard, per unit of cost above [`HEAVY_SHARD_COST`]. A
 /// volume's writes are serial, so it falls behind before its node is saturated.
@@ -30,6 +30,8 @@ const SLOW_SYNC_SECONDS: f64 = 0.1;
 const SLOW_SYNC_RATIO: f64 = 4.0;
 /// The limit on the shards that a node receives in one round, unless they leave a slow disk.
 const MAX_RECEIVED_COUNT: usize = 4;
+/// The cost of a shard on a node that has just returned with cold caches, relative to its usual one.
+const COLD_COST_FACTOR: f64 = 1.5;
 /// The limit on the moves in a chain, in which each receiver but the last passes another shard on.
 const MAX_CHAIN_LENGTH: usize = 3;
 
@@ -158,16 +160,24 @@ impl ClusterModel {
         shards.map(|(shard_id, _)| *shard_id).collect()
     }
 
-    /// Lists the shards whose leader is not the preferred one and should stay, with that leader. A
-    /// heavy shard needs its warm caches, and another shard would have to leave a busy node again.
-    pub fn list_retained_leaders(&self) -> Vec<(GroupId, NodeId)> {
-        let should_stay = |shard_id, source, target| {
-            let cost = self.get_cost(shard_id);
-            let min_pressure = (self.compute_pressure(source) + MIN_MARGIN).max(RELIEVED_PRESSURE);
-            let is_busy =
-                |id| self.nodes.contains_key(&id) && self.compute_pressure(id) > min_pressure;
-            cost >= HEAVY_SHARD_COST
-                || (cost >= MIN_MOVED_COST && Option::is_some_and(target, is_busy))
+    /// Returns whether the target is so busy that a shard would have to leave it again.
+    pub fn is_target_busy(&self, Move { shard_id, source, target }: Move) -> bool {
+        let min_pressure = (self.compute_pressure(source) + MIN_MARGIN).max(RELIEVED_PRESSURE);
+        self.get_cost(shard_id) >= MIN_MOVED_COST && self.compute_pressure(target) > min_pressure
+    }
+
+    /// Lists the shards whose leader is not the preferred one and should stay, with that leader. Those
+    /// have a busy target, or are heavy and need their warm caches more than an optional move.
+    pub fn list_retained_leaders(
+        &self,
+        is_optional: impl Fn(Move) -> bool,
+    ) -> Vec<(GroupId, NodeId)> {
+        let should_stay = |shard_id, source, target: Option<NodeId>| {
+            target.filter(|id| self.nodes.contains_key(id)).is_some_and(|target| {
+                let next_move = Move { shard_id, source, target };
+                self.is_target_busy(next_move)
+                    || (self.get_cost(shard_id) >= HEAVY_SHARD_COST && is_optional(next_move))
+            })
         };
         let retained = self.shards.iter().filter(|(shard_id, it)| {
             (it.is_movable && it.replicas.contains(&it.leader))
@@ -175,6 +185,35 @@ impl ClusterModel {
                 && should_stay(**shard_id, it.leader, it.preferred_leader)
         });
         retained.map(|(shard_id, shard)| (*shard_id, shard.leader)).collect()
+    }
+
+    /// Lists the shards that are due to return to `target`, but would take the reserve of a heavy
+    /// shard that it leads or gets back. Each has its current leader.
+    pub fn list_excess_returns(&self, target: NodeId) -> Vec<(GroupId, NodeId)> {
+        let Some(node) = self.nodes.get(&target) else { return Vec::new() };
+        let returning = self.shards.iter().filter(|(_, it)| {
+            it.leader != target && it.displaced_leader.or(it.preferred_leader) == Some(target)
+        });
+        let mut moves = Vec::from_iter(returning.map(|(&shard_id, it)| {
+            let next_move = Move { shard_id, source: it.leader, target };
+            (next_move, COLD_COST_FACTOR * self.convert_cost(next_move))
+        }));
+        moves.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let is_heavy = |it: &Move| self.get_cost(it.shard_id) >= HEAVY_SHARD_COST;
+        if !self.has_heavy_shard(target) && !moves.iter().any(|(it, _)| is_heavy(it)) {
+            return Vec::new();
+        }
+        let max_cost = moves.first().map_or(0.0, |(_, cost)| *cost);
+        let mut pressure = node.compute_pressure(max_cost) - max_cost;
+        moves.retain(|(it, cost)| {
+            let shard = &self.shards[&it.shard_id];
+            let is_excess = (shard.is_movable && shard.replicas.contains(&it.source))
+                && (MIN_MOVED_COST..HEAVY_SHARD_COST).contains(&self.get_cost(it.shard_id))
+                && pressure + cost > HIGH_UTILIZATION;
+            pressure += if is_excess { 0.0 } else { *cost };
+            is_excess
+        });
+        moves.into_iter().map(|(it, _)| (it.shard_id, it.source)).collect()
     }
 
     pub fn get_cost(&self, shard_id: GroupId) -> f64 {
