@@ -7,7 +7,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::UnsafeCell;
 
-use libmimalloc_sys::{mi_free, mi_malloc};
+use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 use mimalloc::MiMalloc;
 
 /// `mi_malloc` aligns a block whose size is a multiple of this.
@@ -68,6 +68,12 @@ impl Stacks {
         self.lengths[class.index] += 1;
     }
 
+    fn free_all_blocks(&mut self) {
+        for index in 0..CLASS_COUNT {
+            self.free_oldest_blocks(index, self.lengths[index].into());
+        }
+    }
+
     #[cold]
     fn free_oldest_blocks(&mut self, class_index: usize, block_count: usize) {
         let blocks = &mut self.blocks[class_index][..usize::from(self.lengths[class_index])];
@@ -80,9 +86,7 @@ impl Stacks {
 
 impl Drop for Stacks {
     fn drop(&mut self) {
-        for index in 0..CLASS_COUNT {
-            self.free_oldest_blocks(index, self.lengths[index].into());
-        }
+        self.free_all_blocks();
     }
 }
 
@@ -91,6 +95,15 @@ thread_local! {
         let blocks = [[std::ptr::null_mut(); MAX_STACK_LENGTH]; CLASS_COUNT];
         UnsafeCell::new(Stacks { lengths: [0; CLASS_COUNT], blocks })
     };
+}
+
+/// Gives up the calling thread's free blocks and pages, and returns all unowned pages to the kernel.
+pub fn release_free_memory() {
+    // SAFETY: `free_all_blocks` does not allocate, so this reference to the stacks is the only one.
+    unsafe {
+        let _ = STACKS.try_with(|stacks| (*stacks.get()).free_all_blocks());
+        mi_collect(true);
+    }
 }
 
 pub struct Allocator;

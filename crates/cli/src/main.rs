@@ -3,6 +3,8 @@
 mod allocator;
 mod commands;
 mod context;
+#[cfg(target_os = "linux")]
+mod idle_memory;
 mod interruption;
 mod logging;
 mod memory_setup;

@@ -39,10 +39,18 @@ fn disable_huge_pages() {
 }
 
 /// mimalloc requests huge pages. If it returned a part of one, the kernel would fill that part again.
-/// Call it before any other thread is started.
 pub fn purge_whole_huge_pages() {
-    // SAFETY: this takes only integers, and no other thread reads the option.
+    // SAFETY: this takes only integers. A thread that reads the option meanwhile may use either value.
     unsafe { mi_option_set(MIN_PURGE_SIZE_OPTION, (HUGE_PAGE_BYTES >> 10) as libc::c_long) };
+}
+
+/// Runs `purge` while mimalloc also returns parts of huge pages.
+#[cfg(target_os = "linux")]
+pub fn purge_partial_huge_pages(purge: impl FnOnce()) {
+    // SAFETY: this takes only integers. A thread that reads the option meanwhile may use either value.
+    unsafe { mi_option_set(MIN_PURGE_SIZE_OPTION, 0) };
+    purge();
+    purge_whole_huge_pages();
 }
 
 fn use_huge_pages() {

@@ -42,7 +42,7 @@ pub use lazypage_placement::NodeAddress;
 pub use lazypage_transport::find_shard_id;
 pub use node::Node;
 pub use routing::serve_forwarded_request;
-pub use runtimes::create_main_runtime;
+pub use runtimes::{create_main_runtime, list_side_runtimes};
 pub use sandbox::{LimitedAllocator, WORKER_COMMAND, run_sql_worker};
 pub use server::{bootstrap_node, force_node, run_node};
 pub use test_hooks::{TEST_HOOKS_VARIABLE, TestHooks};

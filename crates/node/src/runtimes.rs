@@ -6,8 +6,9 @@
 //! Tokio starts a blocking thread whenever none is idle, and wakes the idle ones in turn, so under
 //! constant load none exits. Each keeps about 10 MB of free memory, so every pool has a small limit.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
+use lazypage_transport::server::list_endpoint_runtimes;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const CORES_PER_THREAD: usize = 4;
@@ -16,6 +17,8 @@ const CORES_PER_THREAD: usize = 4;
 const DISK_THREAD_COUNT: usize = 60;
 const MIN_MAIN_COMPUTE_THREAD_COUNT: usize = 4;
 const COMPUTE_THREAD_COUNT: usize = 8;
+/// An idle server's periodic tasks keep as many blocking threads alive as they start in this time.
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// With two threads, a long compaction leaves one to the flushes.
 static BACKGROUND_RUNTIME: LazyLock<Runtime> =
@@ -29,7 +32,11 @@ fn count_cores() -> usize {
 /// Creates the runtime of a server's requests, whose blocking threads do all reads of files.
 pub fn create_main_runtime() -> std::io::Result<Runtime> {
     let thread_count = DISK_THREAD_COUNT + MIN_MAIN_COMPUTE_THREAD_COUNT.max(count_cores());
-    Builder::new_multi_thread().max_blocking_threads(thread_count).enable_all().build()
+    Builder::new_multi_thread()
+        .max_blocking_threads(thread_count)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .enable_all()
+        .build()
 }
 
 fn create_runtime(thread_name: &str, min_thread_count: usize) -> Runtime {
@@ -52,6 +59,11 @@ pub fn get_peer_runtime() -> Handle {
     PEER_RUNTIME.handle().clone()
 }
 
+/// Returns the runtimes that handle a node's data, besides the main one.
+pub fn list_side_runtimes() -> Vec<Handle> {
+    [vec![get_background_runtime(), get_peer_runtime()], list_endpoint_runtimes()].concat()
+}
+
 #[cfg(test)]
 mod tests {
     use std::{collections::HashSet, thread, time::Duration};
@@ -59,6 +71,21 @@ mod tests {
     use futures::future::try_join_all;
 
     use super::*;
+
+    #[test]
+    fn periodic_tasks_do_not_keep_the_threads_of_a_burst() {
+        let runtime = create_main_runtime().unwrap();
+        let barrier = std::sync::Arc::new(std::sync::Barrier::new(30));
+        let tasks =
+            std::iter::repeat_n(barrier, 30).map(|it| runtime.spawn_blocking(move || it.wait()));
+        runtime.block_on(try_join_all(tasks)).unwrap();
+        let thread_ids = Vec::from_iter((0..40).map(|_| {
+            thread::sleep(Duration::from_millis(200));
+            runtime.block_on(runtime.spawn_blocking(|| thread::current().id())).unwrap()
+        }));
+        let thread_count = HashSet::<_>::from_iter(&thread_ids[15..]).len();
+        assert!(thread_count <= 15, "{thread_count} threads");
+    }
 
     #[test]
     fn burst_of_blocking_tasks_starts_a_bounded_number_of_threads() {

@@ -129,6 +129,8 @@ fn run_server(pages: MemoryPages, server: impl Future<Output = Result<()>>) -> R
     }
     configure_server_memory(pages);
     let runtime = lazypage_node::create_main_runtime()?;
+    #[cfg(target_os = "linux")]
+    crate::idle_memory::start_release_thread(runtime.handle().clone(), pages)?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
     runtime.shutdown_background();

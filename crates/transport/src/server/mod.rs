@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 pub use certificate::BrowserCertificate;
 use certificate::{BrowserKey, CertificateResolver};
 use endpoint_thread::EndpointThread;
+pub use endpoint_thread::list_endpoint_runtimes;
 use request::RequestService;
 pub use request::{
     DeviceRequest, FrameSink, RequestContext, RequestHandler, SqlEndpoint, SqlRequest,
@@ -57,7 +58,7 @@ pub struct DeviceServerConfig {
     pub browser_certificate: Option<BrowserCertificate>,
     /// UDP sockets that share the port, each with a thread for its connections. Always 1 except on Linux.
     pub socket_count: usize,
-    /// The most connections, for each of the two protocols.
+    /// The most connections, for each of the two protocols. The limit on open files also bounds HTTPS.
     pub max_connections: usize,
     /// The most QUIC handshakes in progress. Above half, clients must first prove their address.
     pub max_handshakes: usize,
@@ -134,7 +135,7 @@ impl DeviceServer {
         tasks.spawn(https::serve_listener(
             listener,
             https_tls,
-            config.max_connections,
+            config.max_connections.min(compute_max_https_connections()),
             has_http3,
             service,
         ));
@@ -145,6 +146,16 @@ impl DeviceServer {
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
+}
+
+/// Returns how many connections leave descriptors to the process's files, peers and workers.
+fn compute_max_https_connections() -> usize {
+    const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 8192;
+    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: 0 };
+    // SAFETY: `limit` is valid for writing.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    let descriptor_count = usize::try_from(limit.rlim_cur).unwrap_or(usize::MAX);
+    descriptor_count - (descriptor_count / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT)
 }
 
 /// Binds TCP first: that fails if another server has the port, while shared UDP sockets would not.
