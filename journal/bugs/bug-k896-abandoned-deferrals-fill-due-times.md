@@ -12,4 +12,6 @@ Only more than 17,000 deferrals a second on one volume still leave a request wit
 **Not chosen.** A due time that is derived from the request's hash needs no table, but admits the share of all new requests that arrive in their own window.
 A ticket would need a change of every client.
 
-**Tests.** `remote/deferred_write_is_admitted_beside_abandoned_requests`, a unit test of that name, and `full_table_replaces_only_times_that_have_passed`.
+**Tests.** `deferred_write_is_admitted_beside_abandoned_requests` and `full_table_replaces_only_times_that_have_passed`.
+The tester's case, with 600 HTTP writers, passed once after the fix. It is not kept, since it needs a volume that commits under 600 writes a second.
+With 1,000 writers it exceeded 280 s on a busy machine. With slower writes, one of two runs had repetitions with 429, for a reason that was not recorded.
