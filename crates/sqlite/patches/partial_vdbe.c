@@ -208,42 +208,13 @@ static int lazypage_complete_lookup(Vdbe *p, Op *pOp, int rc){
   return (int)(pOp - p->aOp) + 2;
 }
 
-/* Returns whether the lookup `pOp` of an upsert, REPLACE or IGNORE may be assumed to find no row. The
-** expectations of the write then make the server verify that. A trigger is skipped instead. */
-static int lazypage_may_assume_new_key(Vdbe *p, const Op *pOp){
-  BtShared *pBt = lazypage_get_main_tree(p->db);
-  const Table *pTable;
-  const Index *pIndex;
-  Pgno iRoot;
-  int isAllowed;
-  if( pOp->opcode!=OP_NotExists && pOp->opcode!=OP_NoConflict ) return 0;
-  if( pOp->p5!=LAZYPAGE_PROBE_KEY || p->pFrame || p->db->nVdbeExec>1 ) return 0;
-  iRoot = p->apCsr[pOp->p1]->pgnoRoot;
-  pIndex = lazypage_find_index(p->db, iRoot);
-  pTable = pIndex ? pIndex->pTable : lazypage_find_table(p->db, iRoot);
-  if( pTable==0 ) return 0;
-  iRoot = pTable->tnum;
-  isAllowed = lazypage_control_file(pBt, LAZYPAGE_FCNTL_MAY_ASSUME_KEY, &iRoot)==SQLITE_OK;
-  for(pIndex=pTable->pIndex; pIndex && !isAllowed; pIndex=pIndex->pNext){
-    iRoot = pIndex->tnum;
-    isAllowed = lazypage_control_file(pBt, LAZYPAGE_FCNTL_MAY_ASSUME_KEY, &iRoot)==SQLITE_OK;
-  }
-  if( !isAllowed ) return 0;
-  if( pOp->opcode==OP_NoConflict && (pBt->partialMode & LAZYPAGE_MODE_LOCAL) ){
-    return !lazypage_find_resident_duplicate(p, pOp, 0);
-  }
-  return 1;
-}
-
 /* Completes a constraint check or the deletion of an index entry. Returns the next address, or -1.
 */
 static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   BtShared *pBt = lazypage_get_main_tree(p->db);
   int address = (int)(pOp - p->aOp), index;
-  int isNewKey = lazypage_may_assume_new_key(p, pOp);
-  int isProbe = isNewKey || (pOp->p5>=LAZYPAGE_PROBE_UNIQUE && pOp->p5<=LAZYPAGE_PROBE_OLD_PARENT
-    && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found));
-  int isUnique = isNewKey || (isProbe && pOp->p5==LAZYPAGE_PROBE_UNIQUE);
+  int isProbe = pOp->p5>=LAZYPAGE_PROBE_UNIQUE && pOp->p5<=LAZYPAGE_PROBE_OLD_PARENT
+    && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found);
   /* A virtual table implements OR IGNORE by ignoring the failure of its own INSERT. */
   if( isProbe && p->db->nVdbeExec>1 && p->db->vtabOnConflict==OE_Ignore ) return -1;
   if( isProbe || pOp->opcode==OP_IdxDelete ){
@@ -260,12 +231,16 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
     pC->seekResult = 0;
     pC->deferredMoveto = 0;
     pC->cacheStatus = CACHE_STALE;
-    if( isProbe && !isNewKey && pOp->opcode==OP_NoConflict && (pBt->partialMode & LAZYPAGE_MODE_LOCAL) ){
+    if( isProbe && pOp->opcode==OP_NoConflict && (pBt->partialMode & LAZYPAGE_MODE_LOCAL) ){
       int errorAddress = lazypage_check_resident_rows(p, pOp);
       if( errorAddress>=0 ) return errorAddress;
     }
-    if( isUnique && lazypage_assume_row_unused(pC->uc.pCursor, &p->aMem[pOp->p3]) ) return -1;
-    if( isUnique || (isProbe && pOp->opcode==OP_Found) ) return pOp->p2;
+    if( isProbe && pOp->p5==LAZYPAGE_PROBE_UNIQUE
+     && lazypage_assume_row_unused(pC->uc.pCursor, &p->aMem[pOp->p3])
+    ){
+      return -1;
+    }
+    if( isProbe && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->opcode==OP_Found) ) return pOp->p2;
     return address+1;
   }
   for(index=address; index>=0; index--){

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ffi::{CStr, c_int, c_void};
 
-use lazypage_core::{ErrorKind, PageSet, error};
+use lazypage_core::{ErrorKind, error};
 
 use crate::{Database, PageSource, ffi, with_environment};
 
@@ -15,7 +15,6 @@ const FCNTL_ACCEPT_MISS: c_int = 0x4C_5A03;
 const FCNTL_OBSERVE_ROW: c_int = 0x4C_5A04;
 const FCNTL_SKIP_TABLE: c_int = 0x4C_5A05;
 const FCNTL_SKIP_RANDOM: c_int = 0x4C_5A06;
-const FCNTL_MAY_ASSUME_KEY: c_int = 0x4C_5A07;
 
 const MAX_OBSERVED_ROW_COUNT: usize = 4096;
 
@@ -50,11 +49,6 @@ pub struct PartialState {
     /// Whether an insert searches its table for a unique key whose index page is missing. Set it only
     /// if the source fetches no page.
     pub searches_duplicates: bool,
-    /// Whether an upsert, `OR REPLACE` or `OR IGNORE` assumes that a key in a missing page is new. The
-    /// write must record or verify expectations, so that it is refused if the key exists.
-    pub assumes_new_keys: bool,
-    /// It also assumes that for a table whose root page, or that of one of its indexes, is in this set.
-    pub new_key_pages: PageSet,
     /// The highest level so far.
     pub omission: Omission,
     /// The tables that lack some changes, at the level [`Omission::Writes`].
@@ -128,13 +122,6 @@ pub(crate) unsafe fn control_partial_writes(
             state.skipped_tables.insert(name.to_string_lossy().into_owned());
         }
         FCNTL_SKIP_RANDOM => with_environment(|environment| environment.has_skipped_random = true),
-        FCNTL_MAY_ASSUME_KEY => {
-            // SAFETY: guaranteed by the caller.
-            let root_page = unsafe { *argument.cast::<u32>() };
-            if !state.assumes_new_keys && !state.new_key_pages.contains(root_page.wrapping_sub(1)) {
-                return ffi::NOTFOUND;
-            }
-        }
         FCNTL_OBSERVE_ROW => {
             // SAFETY: guaranteed by the caller. A record has `record_size` readable bytes.
             let (row, record) = unsafe {

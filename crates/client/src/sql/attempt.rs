@@ -340,9 +340,6 @@ impl Replica {
         session.allow_partial_writes();
         session.get_connection().get_partial_state().searches_duplicates =
             !attempt.is_online && !may_fetch;
-        if attempt.mode == WriteMode::Checked && !attempt.is_online {
-            session.assume_new_keys_in_pinned_tables();
-        }
         Ok(session)
     }
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, PageIndex, PageSize, Result, SnapshotId, bail, error,
-    script::{Counters, Expectation, Script, ShortHash, Statement, hash_name, tokens::tokenize},
+    script::{Counters, Script, ShortHash, Statement, hash_name, tokens::tokenize},
 };
 use lazypage_executor::{
-    Connection, ConnectionOptions, Execution, Omission, PageSource, PartialState, RunMode,
-    RunOptions, SourceSnapshot, UserDefinitions,
+    Connection, ConnectionOptions, Execution, Omission, PageSource, PartialState, RunOptions,
+    SourceSnapshot, UserDefinitions,
 };
 use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
 use parking_lot::Mutex;
@@ -213,18 +213,6 @@ impl Session {
         let state = self.get_connection().get_partial_state();
         (state.allows_partial_writes, state.omission) = (is_allowed, Omission::Nothing);
         state.skipped_tables.clear();
-        state.new_key_pages.clear();
-    }
-
-    /// Lets that transaction assume that a key in a missing page is new, if a pin reads its table and the
-    /// page cannot be fetched later either. It must record expectations.
-    pub fn assume_new_keys_in_pinned_tables(&mut self) {
-        let mut shared = self.get_reader().engine.lock();
-        if shared.is_offline || shared.is_unreachable {
-            let pages = shared.state.get_cache().get_working_set().get_pinned_pages().clone();
-            drop(shared);
-            self.get_connection().get_partial_state().new_key_pages = pages;
-        }
     }
 
     /// Returns what has been left out since [`Self::allow_partial_writes`].
@@ -241,11 +229,7 @@ impl Session {
     pub fn run_script(&mut self, script: &Arc<Script>, options: RunOptions) -> Result<Execution> {
         script.statements.iter().try_for_each(refuse_data_version)?;
         self.get_reader().set_query(script.clone());
-        let connection = self.get_connection();
-        connection.get_partial_state().assumes_new_keys = verifies_new_keys(script, &options);
-        let result = connection.run_script(script, &options);
-        connection.get_partial_state().assumes_new_keys = false;
-        result
+        self.get_connection().run_script(script, &options)
     }
 
     /// Adds `script`, and the pages read since the last call, to the working set.
@@ -335,13 +319,4 @@ impl Replica {
         session.hide_pragmas(&self.settings);
         Ok(session)
     }
-}
-
-/// Returns whether a run of `script` with `options` fails if it inserts a row where its recording has not.
-fn verifies_new_keys(script: &Script, options: &RunOptions) -> bool {
-    // A partial expectation accepts any change of a table that it does not list.
-    let is_exact = |expected: &Expectation| !(expected.is_partial && expected.tables.is_empty());
-    options.mode == RunMode::Replay
-        && options.skip_row_guards
-        && script.statements.iter().all(|statement| statement.expect.as_ref().is_some_and(is_exact))
 }
