@@ -1,6 +1,6 @@
 # K641: the job board jumps on each update, and one unreadable conflict hides all
 
-Status: fixed, except for two tabs that save one note at the same moment
+Status: fixed
 
 **Found by** an independent, model-run test of the job board with phone emulation.
 
@@ -10,7 +10,6 @@ Status: fixed, except for two tabs that save one note at the same moment
 | One conflict whose page was missing hid all cards | One rejection failed `Promise.all` | That conflict gets a card without buttons |
 | The card was far above the screen, and both values ran together | | The mark leads to the card, and each value has its own line |
 | A deleted job's only button said "Keep theirs" | | It says "Discard my edit" |
+| Two tabs that saved one note lost one text | Unsaved edits had one key of `localStorage` for each field | Each edit has its own key, and removes only the edit whose text it continues |
 
-**Remains.** Two tabs with unsaved text in one note share one key of `localStorage`, so one text is lost. It needs two focused tabs, which only automation allows. It has no test.
-
-**Tests.** The last two of `bindings/browser/tests/board-touch.test.js`. The missing page is injected there, in `EditStore.readField`.
+**Tests.** The last three of `bindings/browser/tests/board-touch.test.js`. The missing page is injected there, in `EditStore.readField`.

@@ -70,16 +70,17 @@ installServiceWorker();
 const edits = new EditStore(replica);
 /**
  * By form control: its job's `id`, the `value` that it was given with its `readToken`, and whether it `isEdited` since.
+ * `replacedId` names the unsaved edit that has given it that value.
  * A status also has `opened`, with the `readToken` of the value that it showed when the user opened its list.
  */
 const controlStates = new WeakMap();
 
 function readDraft(control) {
   const state = controlStates.get(control);
-  const { id, value } = state;
+  const { id, value, replacedId } = state;
   const { readToken } = state.opened ?? state;
   // A text area reports every line break as LF.
-  return { id, name: control.name, readToken, value: value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value };
+  return { id, name: control.name, readToken, replacedId, value: value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value };
 }
 
 async function saveControl(control) {
@@ -87,7 +88,9 @@ async function saveControl(control) {
   if (!state.isEdited) return;
   showText("error", null);
   const draft = readDraft(control);
-  const saving = draft.value !== state.value && edits.saveEdit(draft);
+  const transactionId = crypto.randomUUID();
+  const saving = draft.value !== state.value && edits.saveEdit({ ...draft, transactionId });
+  if (saving) state.replacedId = transactionId;
   removeDraft(draft);
   Object.assign(state, { value: draft.value, isEdited: false, opened: null });
   await saving;
@@ -132,7 +135,9 @@ async function describeFailedEdit(edit) {
   const text = ["Conflict", "Blocked"].includes(error)
     ? describeValues(id, name, value, currentValue)
     : `Job #${id}: your ${name} “${value}” was not saved, and it is “${currentValue}”. ${message}`;
-  return { ...card, text, theirs: discard, mine: () => edits.saveEdit({ id, name, value: getLatestValue(), readToken, isChosen: true }) };
+  const keepMine = () =>
+    edits.saveEdit({ id, name, value: getLatestValue(), readToken, replacedId: findUnsavedEdit(edit)?.transactionId, isChosen: true });
+  return { ...card, text, theirs: discard, mine: keepMine };
 }
 
 async function listConflictCards(outbox) {
@@ -215,7 +220,7 @@ function updateJobRow(row, { fields, mark }, failedEdits) {
   for (const field of fields) {
     // A field in conflict shows the user's own text, which is based on no current value.
     const failedEdit = failedEdits.get(getEditKey(field));
-    const { name, value } = findUnsavedEdit(field) ?? failedEdit ?? field;
+    const { name, value, transactionId } = findUnsavedEdit(field) ?? failedEdit ?? field;
     const readToken = failedEdit ? null : (findUnsavedEdit(field) ?? field).readToken;
     const control = row.querySelector(`[name=${name}]`);
     const state = controlStates.get(control);
@@ -227,7 +232,7 @@ function updateJobRow(row, { fields, mark }, failedEdits) {
       control.value = value;
       fitHeight(control);
     }
-    Object.assign(state, { readToken, value });
+    Object.assign(state, { readToken, value, replacedId: transactionId });
   }
   showMark(row, mark);
 }

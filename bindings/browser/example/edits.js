@@ -18,14 +18,19 @@ const getDraftKey = ({ id, name, tabId = TAB_ID }) => `draft:${tabId}:${id}:${na
 const listRecords = (prefix) =>
   Object.entries(localStorage).filter(([key]) => key.startsWith(prefix)).sort().map(([, text]) => JSON.parse(text));
 
-/** A draft has `id`, `name`, `value`, `readToken` and `tabId`. */
+/** A draft has `id`, `name`, `value`, `readToken` and `tabId`. `replacedId` names the unsaved edit that it continues. */
 export const storeDraft = (draft) => localStorage.setItem(getDraftKey(draft), JSON.stringify({ ...draft, tabId: TAB_ID }));
 export const removeDraft = (draft) => localStorage.removeItem(getDraftKey(draft));
 export const listDrafts = () => listRecords("draft:");
 
-/** An edit also has a `transactionId`. One that has failed has `error` and `message`. */
-export const findUnsavedEdit = (field) => JSON.parse(localStorage.getItem(getEditKey(field)));
-export const listUnsavedEdits = () => listRecords("edit:");
+/** An edit also has a `transactionId` and `savedAt`. One that has failed has `error` and `message`. The oldest comes first. */
+export const listUnsavedEdits = () => listRecords("edit:").sort((left, right) => (left.savedAt ?? 0) - (right.savedAt ?? 0));
+/** Returns the latest edit of `field`. Several tabs can each have saved one. */
+export const findUnsavedEdit = (field) => listUnsavedEdits().findLast((edit) => getEditKey(edit) === getEditKey(field));
+
+/** Returns the key in `localStorage` of the edit `transactionId`. The page of release 0.4.0 used `getEditKey`. */
+const findStorageKey = (transactionId) =>
+  transactionId && Object.keys(localStorage).find((key) => key.startsWith("edit:") && JSON.parse(localStorage.getItem(key))?.transactionId === transactionId);
 
 /** Returns the edit that `write` of the outbox makes, or null if this page has not queued it. */
 export function parseEdit({ script, transactionId, state, error, message }) {
@@ -66,9 +71,10 @@ export class EditStore {
    * Queues an edit. With the same `transactionId`, it is applied once. An edit of a field in conflict
    * ends that conflict only if it `isChosen` over the other value.
    */
-  saveEdit({ id, name, value, readToken, isChosen = false, transactionId = crypto.randomUUID() }) {
-    const edit = { id, name, value, readToken, isChosen, transactionId, tabId: TAB_ID };
-    localStorage.setItem(getEditKey(edit), JSON.stringify(edit));
+  saveEdit({ id, name, value, readToken, replacedId, isChosen = false, transactionId = crypto.randomUUID(), savedAt = Date.now() }) {
+    const edit = { id, name, value, readToken, isChosen, transactionId, savedAt, tabId: TAB_ID };
+    localStorage.setItem(findStorageKey(transactionId) ?? `edit:${transactionId}`, JSON.stringify(edit));
+    replaceUnsavedEdit({ transactionId: replacedId }, null);
     return this.#runInOrder(() => this.#queueEdit(edit));
   }
 
@@ -126,9 +132,10 @@ export class EditStore {
   }
 }
 
-/** Does nothing if the field has a newer edit than `edit`. */
-function replaceUnsavedEdit(edit, replacement) {
-  if (findUnsavedEdit(edit)?.transactionId !== edit.transactionId) return;
-  if (replacement) localStorage.setItem(getEditKey(edit), JSON.stringify(replacement));
-  else localStorage.removeItem(getEditKey(edit));
+/** Does nothing if a newer edit has replaced the edit `transactionId`. */
+function replaceUnsavedEdit({ transactionId }, replacement) {
+  const key = findStorageKey(transactionId);
+  if (!key) return;
+  if (replacement) localStorage.setItem(key, JSON.stringify(replacement));
+  else localStorage.removeItem(key);
 }

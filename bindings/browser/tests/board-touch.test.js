@@ -111,3 +111,22 @@ test("a conflict that cannot be read hides no other", OPTIONS, async (context) =
   await waitUntil(() => board.readCommitted("note", 7)[0] === "mine");
   assert.equal(await countCards(board), 1);
 });
+
+test("two tabs that save one note keep both texts", OPTIONS, async (context) => {
+  const board = await openBoard(context, "touch-two-tabs");
+  const other = Object.assign(new Board(), { page: await board.browser.context.newPage() });
+  await other.page.goto(board.browser.origin);
+  await board.findControl("note", 7).fill("first tab");
+  await other.findControl("note", 7).fill("second tab");
+  board.dispatch("note = 'theirs', status = 'on site'", 7);
+  for (const tab of [board, other]) await tab.waitForValue("status", 7, "on site");
+  for (const [tab, text] of [[board, "“first tab”"], [other, "“second tab”"]]) {
+    await tab.findControl("note", 7).press("Enter");
+    await tab.waitForText("#conflicts", text);
+  }
+  await other.page.getByText("Keep theirs").tap();
+  await other.waitForText("#conflicts", "“first tab”");
+  await other.page.getByText("Keep mine").tap();
+  await waitUntil(() => board.readCommitted("note", 7)[0] === "first tab");
+  await board.waitForMark(7, "");
+});
