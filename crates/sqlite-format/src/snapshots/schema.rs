@@ -33,6 +33,11 @@ impl SchemaEntry {
         self.object_type == "table" && self.root != 0
     }
 
+    /// Returns the name as SQLite compares it.
+    fn get_name_key(&self) -> String {
+        self.object.name.to_ascii_lowercase()
+    }
+
     pub fn is_virtual_table(&self) -> bool {
         self.object_type == "table" && self.root == 0
     }
@@ -138,6 +143,7 @@ impl Schema {
     /// A table continues one with the same definition. Unless `is_replaced` holds for its name, it also
     /// continues one with its row of `sqlite_schema` and its root, if ALTER TABLE has only renamed or
     /// appended columns. Any other table counts as created, and one that is not continued as dropped.
+    /// A rename precedes the change that takes its old name.
     ///
     /// Fails with [`Failure::Malformed`] if the statement of a changed object is not UTF-8.
     pub fn compare_entries<'a>(
@@ -165,7 +171,10 @@ impl Schema {
                 let [old, new] = [old, new].map(|entry| entry.map(|entry| entry.object.clone()));
                 Ok(SchemaChange { object_type: entry.object_type.clone(), old, new })
             };
-        for (old, entry) in pairs.iter_mut().filter(|(old, _)| old.is_none()) {
+        let changed_indexes = Vec::from_iter((0..pairs.len()).filter(|&it| pairs[it].0.is_none()));
+        let mut indexes_by_old_name = BTreeMap::new();
+        for &index in &changed_indexes {
+            let (old, entry) = &mut pairs[index];
             let position = (entry.rowid, entry.root);
             if entry.is_stored_table()
                 && !is_replaced(&entry.object.name)
@@ -176,7 +185,28 @@ impl Schema {
             {
                 *old = by_position.remove(&position);
             }
-            changes.push(describe_change(entry, *old, Some(entry)));
+            indexes_by_old_name.extend(old.map(|old| (old.get_name_key(), index)));
+        }
+        let mut is_listed = vec![false; pairs.len()];
+        for first_index in changed_indexes {
+            // Each change in `chain` takes the name that the next one releases.
+            let (mut chain, mut next_index) = (Vec::new(), Some(first_index));
+            while let Some(index) = next_index.filter(|&index| !is_listed[index]) {
+                is_listed[index] = true;
+                chain.push(index);
+                // Triggers have a namespace of their own.
+                let entry = Some(pairs[index].1).filter(|entry| entry.object_type != "trigger");
+                next_index =
+                    entry.and_then(|it| indexes_by_old_name.get(&it.get_name_key())).copied();
+            }
+            // No order applies a cycle of renames, so one of its tables is dropped and created.
+            if chain.len() > 1 && next_index == Some(first_index) {
+                let old = pairs[first_index].0.take();
+                by_position.extend(old.map(|old| ((old.rowid, old.root), old)));
+            }
+            for (old, entry) in chain.into_iter().rev().map(|index| pairs[index]) {
+                changes.push(describe_change(entry, old, Some(entry)));
+            }
         }
         let dropped =
             by_position.into_values().rev().map(|entry| describe_change(entry, Some(entry), None));
