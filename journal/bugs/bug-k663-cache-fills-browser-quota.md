@@ -1,6 +1,6 @@
 # K663: the page cache takes a browser's whole quota, and then every sync and write fails
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of storage errors in Chromium, at release 0.4.0.
 
@@ -15,7 +15,18 @@ them. BR1 and L3 then fail without an end. A native replica on a nearly full dis
 and truncates nothing. The browser's default ignores `navigator.storage.estimate()`. The cache also competes with the outbox,
 `index.*` and `started-writes` for the last bytes.
 
-**Proposed fix.** After a write fails for lack of space, lower the cache's limit below its current size, truncate `pages`, and repeat
-the write. That must work without first growing a journal. In a browser, also limit the default to a share of the quota.
+**Fix.** When a write of the cache, the outbox or a sync's move fails, `cache/space.rs` tests whether `pages` can be overwritten but cannot
+grow. If so, it lowers the limit by at least a quarter of the evictable bytes, moves the remaining pages down, truncates the file, and repeats the
+write. Pinned pages stay. The limit returns at the next opening or download. A download that does not fit fails with `Io`.
 
-**Case.** `browser/cache_fills_quota_and_stops_replica`.
+| Other option | Verdict |
+| --- | --- |
+| Evict after every `Io` | One transient error would cost a downloaded volume a quarter of its pages. Not built. |
+| Limit the default by `navigator.storage.estimate()` | Other data of the origin grows later, and a native disk has no such limit. Not built. |
+
+**Wrong guess.** Freeing only what a 3 MB write needs stored it, but the next read failed on its copy in `view`. Twice as much is now freed.
+
+**Remains.** The files `view` and `spill`, and the browser's own logs, make no room themselves. A full copy-on-write file system refuses the
+overwrite too, so nothing is evicted there.
+
+**Tests.** `browser/cache_fills_quota_and_stops_replica`, and `crates/cli/tests/client/full_storage.rs`.

@@ -24,7 +24,8 @@ the foreign keys that were added since.
 
 ## Cost
 A COMMIT on a table that had a trigger, and has got another or a changed one for its kind of change, can only be
-discarded. SQLite cannot run some triggers and skip others.
+discarded. SQLite cannot run some triggers and skip others. A script of the causes alone could run all triggers, but it cannot be shown to equal
+every COMMIT. That was not tried. `extension/k73_new_trigger_leaves_only_discard` is expected to fail.
 
 ## Tests
 `extension/extension_merges_deleted_and_inserted_row`, `extension_attaches_child_to_replaced_parent`,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lazypage_client::{
     ConflictToken, Replica, Resolution, Script, TransactionId, WriteOptions, WriteResult,
-    WriteState, json, parse_script,
+    WriteState, WriteStatus, json, parse_script,
 };
 use lazypage_core::{Result, bail, error};
 use lazypage_replica::derive_retry_id;
@@ -109,6 +109,7 @@ impl Call {
         let connection = find_open_file(self.name_address)?.1;
         self.run_locked(|replica| {
             self.check_script(replica, &script, true)?;
+            replica.request_sync_with_all_writes();
             let result = write(replica, &script, &options);
             // The insert of a write that stays queued may yet commit.
             let may_commit = result.as_ref().err().is_none_or(|error| error.is_queued);
@@ -117,7 +118,12 @@ impl Call {
                 // SAFETY: SQLite is inside a function of this connection.
                 unsafe { connection.set_last_insert_rowid(rowid) };
             }
-            Ok(json::convert_write_result(&result?))
+            let result = result?;
+            if result.status != WriteStatus::Queued && result.transaction_id.is_some() {
+                // A later offline COMMIT needs the snapshot that follows the outcome in its reply.
+                replica.wait_for_arriving_sync();
+            }
+            Ok(json::convert_write_result(&result))
         })
     }
 }

@@ -27,13 +27,15 @@ impl Replica {
         let view = View::create_confirmed(&mut self.engine.lock_current())?;
         self.revalidate_cache()?;
         let page_count = view.snapshot.page_count;
+        let page_bytes = view.snapshot.page_size.as_usize() as u64;
         let mut pages = PageSet::default();
         pages.insert_range(0..page_count);
         let reader = PageReader::new(self.engine.clone(), view, true);
         reader.prefetch_pages(pages, |missing_count| {
             on_progress(page_count - missing_count, page_count)
         })?;
-        self.engine.lock().state.get_cache().sync()
+        self.engine.lock().state.get_cache().sync()?;
+        reader.check_cache_space(u64::from(page_count) * page_bytes)
     }
 }
 
@@ -42,7 +44,7 @@ impl PageReader {
     pub fn prefetch_pages(
         &self,
         missing: PageSet,
-        on_progress: impl FnMut(u32) -> bool,
+        mut on_progress: impl FnMut(u32) -> bool,
     ) -> Result<()> {
         let page_bytes = self.view.snapshot.page_size.as_usize();
         let byte_count = missing.len() * page_bytes as u64;
@@ -51,7 +53,21 @@ impl PageReader {
             byte_count,
             self.engine.options.cache_bytes,
         )?;
-        self.fetch_pages(missing, on_progress)
+        // The application may have freed space since a full disk has lowered the limit.
+        self.engine.lock().state.get_cache().restore_byte_limit(self.engine.options.cache_bytes);
+        self.fetch_pages(missing, |missing_count| {
+            self.check_cache_space(byte_count).is_ok() && on_progress(missing_count)
+        })?;
+        self.check_cache_space(byte_count)
+    }
+
+    /// Fails if a full disk has lowered the cache's limit below `byte_count`.
+    fn check_cache_space(&self, byte_count: u64) -> Result<()> {
+        let byte_limit = self.engine.lock().state.get_cache().get_byte_limit();
+        if byte_limit < byte_count {
+            bail!(Io, "the storage has space for {byte_limit} of {byte_count} bytes to prefetch");
+        }
+        Ok(())
     }
 
     /// Like [`Self::prefetch_pages`], for pinned pages, which the cache's limit does not include.

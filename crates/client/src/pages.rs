@@ -51,6 +51,17 @@ fn check_upload_limits(script: &Script) -> Result<()> {
 }
 
 impl Replica {
+    /// Makes the reply to each later write bring a snapshot, unless the replica has large pins. Once
+    /// the replica has that, a transaction on raw pages can follow the write offline.
+    pub fn request_sync_with_all_writes(&self) {
+        self.engine.lock().request_sync_with_all_writes();
+    }
+
+    /// Waits briefly for that snapshot, which follows the outcome in the reply.
+    pub fn wait_for_arriving_sync(&self) {
+        self.engine.wait_for_arriving_sync();
+    }
+
     /// Begins a transaction on raw pages. If writes in the other modes are queued and the replica
     /// is online, it syncs first.
     pub fn begin_pages(&self) -> Result<PageTransaction> {

@@ -6,6 +6,7 @@
 //! index that is damaged or belongs to another volume is discarded.
 
 mod index;
+mod space;
 mod version_map;
 
 use bytes::Bytes;
@@ -186,8 +187,13 @@ impl PageCache {
     }
 
     /// Returns the size limit in bytes, apart from pinned pages.
-    pub(crate) fn get_byte_limit(&self) -> u64 {
+    pub fn get_byte_limit(&self) -> u64 {
         self.byte_limit
+    }
+
+    /// Sets that limit again, after a full disk has lowered it.
+    pub fn restore_byte_limit(&mut self, byte_limit: u64) {
+        self.byte_limit = self.byte_limit.max(byte_limit);
     }
 
     /// Returns the number of page versions that fit, apart from pinned ones.
@@ -253,7 +259,9 @@ impl PageCache {
 
     /// Stores `pages`, which are visible at `lsn`.
     pub fn insert_pages(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
-        pages.chunks(self.get_capacity()).try_for_each(|batch| self.insert_batch(batch, lsn))
+        self.run_with_space(pages.len() * self.state.get_page_bytes(), |cache| {
+            pages.chunks(cache.get_capacity()).try_for_each(|batch| cache.insert_batch(batch, lsn))
+        })
     }
 
     fn insert_batch(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
@@ -329,6 +337,14 @@ impl PageCache {
         if self.state.index.get_slot_count() <= slot_limit + slot_limit / 8 {
             return;
         }
+        self.compact_slots();
+        // Until the checkpoint is durable, the old slots stay in the file.
+        let _ = self.page_file.sync().and_then(|()| self.write_checkpoint());
+    }
+
+    /// Evicts the pages above the limit, and moves the others to the slots below it.
+    fn compact_slots(&mut self) {
+        let slot_limit = self.get_slot_limit();
         self.evict_for(0);
         let mut page = vec![0; self.state.get_page_bytes()];
         let page_bytes = page.len() as u64;
@@ -343,8 +359,6 @@ impl PageCache {
                 self.state.index.insert(key, entry);
             }
         }
-        // Until the checkpoint is durable, the old slots stay in the file.
-        let _ = self.page_file.sync().and_then(|()| self.write_checkpoint());
     }
 
     fn evict_for(&mut self, page_count: usize) {
@@ -370,6 +384,10 @@ impl PageCache {
 
     fn write_checkpoint(&mut self) -> Result<()> {
         self.journal.write_checkpoint(&self.state)?;
+        self.truncate_free_slots()
+    }
+
+    fn truncate_free_slots(&mut self) -> Result<()> {
         let length = self.state.index.trim_slots() as u64 * self.state.get_page_bytes() as u64;
         if length < self.page_file.get_length()? {
             self.page_file.truncate(length)?;
@@ -452,6 +470,10 @@ impl PageCache {
 
     /// Makes the cache's content durable.
     pub fn sync(&mut self) -> Result<()> {
+        self.run_with_space(0, Self::sync_files)
+    }
+
+    fn sync_files(&mut self) -> Result<()> {
         self.save_working_set();
         if self.has_unsynced_pages {
             self.page_file.sync()?;

@@ -186,7 +186,8 @@ impl ReplicaState {
                 entry.origin.instance_id.get_or_insert(self.instance_id);
             }
             let is_uploaded = entry.pages.is_none();
-            let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;
+            let (stored, byte_count) =
+                self.script_file.store_script(script, is_uploaded, &mut self.cache)?;
             (entry.stored_script, entry.byte_count) = (Some(stored), byte_count);
         }
         if let Some(pages) = self.splice_parameters(entry)? {
@@ -274,7 +275,13 @@ impl ReplicaState {
             self.retain_spilled_pages();
         }
         self.block_if_requirement_failed(&mut entry);
-        self.ledger.commit_entry(changes, entry)
+        let ledger = &mut self.ledger;
+        self.cache.run_with_space(0, |_| ledger.commit_entry(changes.clone(), entry.clone()))
+    }
+
+    /// Applies `changes` durably. The cache yields space for them on a full disk.
+    pub(crate) fn commit_changes(&mut self, changes: Vec<Change>) -> Result<()> {
+        self.cache.run_with_space(0, |_| self.ledger.commit_changes(changes.clone()))
     }
 
     /// Stores `script` as the first recording of `id`. Any later one is ignored.
@@ -453,7 +460,7 @@ impl ReplicaState {
         let mut changes = self.void_rowids_of(id, existing_keys)?;
         changes.extend(void_rows);
         changes.push(change);
-        self.ledger.commit_changes(changes)?;
+        self.commit_changes(changes)?;
         self.cancel_dependents(id);
         Ok(())
     }

@@ -204,8 +204,13 @@ impl PageWrite {
     pub fn get_chunk_count(&self) -> u32 {
         match self.inline_pages {
             Some(_) => 0,
-            None => (self.count_plain_chunks() + self.splices.len()) as u32,
+            None => self.count_all_chunks(),
         }
+    }
+
+    /// Returns the number of chunks that [`Self::read_chunk_pages`] has, also for an inline write.
+    pub(crate) fn count_all_chunks(&self) -> u32 {
+        (self.count_plain_chunks() + self.splices.len()) as u32
     }
 
     /// Reads the pages of one chunk, as the versions that the commit makes.

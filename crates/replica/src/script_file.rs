@@ -25,7 +25,7 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::DeviceFile;
+use crate::{PageCache, store::DeviceFile};
 
 /// A larger script costs a second fsync, and no memory. Behind 64 queued writes, the extension's COMMIT
 /// of one row needs 3 KiB.
@@ -124,6 +124,7 @@ impl ScriptFile {
         &mut self,
         script: Arc<Script>,
         is_uploaded: bool,
+        cache: &mut PageCache,
     ) -> Result<(StoredScript, usize)> {
         let mut skeleton = Arc::unwrap_or_clone(script);
         let parameters = detach_large_parameters(&mut skeleton);
@@ -147,7 +148,8 @@ impl ScriptFile {
         };
         let contents = parameters.into_iter().map(|(_, value)| encode_parameter(&value));
         let contents = contents.chain(is_skeleton_staged.then(|| encode_value(&wire_skeleton)));
-        if let Err(error) = self.write_extent(&mut extent, contents, &skeleton, is_uploaded) {
+        if let Err(error) = self.write_extent(&mut extent, contents, &skeleton, is_uploaded, cache)
+        {
             // The failed write may have filled the disk.
             let _ = self.file.truncate(self.length);
             return Err(error);
@@ -164,19 +166,23 @@ impl ScriptFile {
         contents: impl Iterator<Item = Vec<u8>>,
         skeleton: &[u8],
         is_uploaded: bool,
+        cache: &mut PageCache,
     ) -> Result<()> {
+        let mut write_at = |offset, bytes: &[u8]| {
+            cache.run_with_space(bytes.len(), |_| self.file.write_at(offset, bytes))
+        };
         let mut offset = extent.offset;
         for content in contents {
             let (digest, value_bytes) = (Digest::hash_bytes(&content), convert_length(&content)?);
             extent.values.push(StagedValue { digest, value_bytes });
-            self.file.write_at(offset, &content)?;
+            write_at(offset, &content)?;
             offset += u64::from(value_bytes);
         }
         if is_uploaded {
             let values = extent.values.clone();
             StagedScript { values, ..StagedScript::default() }.count_staged_bytes()?;
         }
-        self.file.write_at(offset, skeleton)?;
+        write_at(offset, skeleton)?;
         self.file.sync()
     }
 

@@ -374,7 +374,7 @@ impl ReplicaState {
         }
         changes.push(Change::Moved { snapshot, lease_id: *lease_id });
         let is_foreign = self.has_foreign_commit_until(snapshot.id.lsn);
-        self.ledger.commit_changes(changes)?;
+        self.commit_changes(changes)?;
         self.foreign_move_count += u64::from(is_foreign);
         drop(transfer);
         self.reclaim_space();

@@ -411,19 +411,18 @@ impl ReplicaState {
             writes.push(Write { after: batch.after.filter(|_| writes.is_empty()), ..write });
         }
         if !marks.is_empty() {
-            self.ledger.commit_changes(marks)?;
+            self.commit_changes(marks)?;
         }
         Ok(writes)
     }
 
-    /// Keeps the pages of a committed write that was staged, so that they are not downloaded
-    /// again. Those of a small write come back as deltas.
+    /// Keeps the pages of a committed write. A sync returns only those of the working set.
     pub(crate) fn cache_staged_pages(&mut self, write: &PageWrite) {
         if write.get_written_page_count() > self.cache.get_capacity() / 2 {
             return;
         }
         let spill_file = self.get_spill_file();
-        let _ = (0..write.get_chunk_count()).try_for_each(|chunk_index| {
+        let _ = (0..write.count_all_chunks()).try_for_each(|chunk_index| {
             let pages = write.read_chunk_pages(chunk_index, &spill_file)?;
             self.cache.insert_pages(&pages, write.base.lsn + 1)
         });

@@ -329,7 +329,9 @@ impl ReplicaState {
             let Some(mut script) = ignore_damage(self.load_script(&entry))? else { continue };
             Arc::make_mut(&mut script).time_zone = time_zone.clone();
             // On a full disk, the next opening tries again.
-            if let Ok((stored, _)) = self.script_file.store_script(script, entry.pages.is_none()) {
+            if let Ok((stored, _)) =
+                self.script_file.store_script(script, entry.pages.is_none(), &mut self.cache)
+            {
                 entry.stored_script = Some(stored);
                 self.ledger.append_change(ledger::Change::EntryStored(Box::new(entry)));
             }

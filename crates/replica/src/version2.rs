@@ -65,7 +65,8 @@ impl ReplicaState {
         for mut entry in self.iterate_entries().filter(is_outdated).cloned().collect::<Vec<_>>() {
             match self.load_script(&entry) {
                 Ok(Some(script)) => {
-                    let (stored, byte_count) = self.script_file.store_script(script, true)?;
+                    let (stored, byte_count) =
+                        self.script_file.store_script(script, true, &mut self.cache)?;
                     (entry.stored_script, entry.byte_count) = (Some(stored), byte_count);
                     self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
                 }

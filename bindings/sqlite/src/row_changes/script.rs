@@ -43,6 +43,7 @@ fn list_merged_change_kinds<'a>(runs: &'a [StatementRun]) -> Vec<(&'a str, &'sta
     Vec::from_iter(BTreeSet::from_iter(kinds))
 }
 
+const SQLITE_CONSTRAINT_CHECK: i32 = 275;
 const SQLITE_CONSTRAINT_UNIQUE: i32 = 2067;
 
 /// Without [`Causes`], statements run in this order, so that a unique value is released before it is taken.
@@ -81,7 +82,7 @@ pub fn build_script(
         if strategy != UpdateStrategy::KeyOrder {
             sort_by_last_event(table, &mut deltas.updated, (runs, events));
         }
-        if strategy == UpdateStrategy::TemporaryValues && deltas.updated.len() > 1 {
+        if strategy.has_temporary_values() && deltas.updated.len() > 1 {
             let records = build_temporary_records(commit, table, &deltas.updated)?;
             temporary_records.insert(&*table.name, records);
         }
@@ -156,8 +157,17 @@ pub fn build_script(
         let temporary_records = temporary_records.get(&*table.name).map_or(&[][..], Vec::as_slice);
         for (row, record) in deltas.updated.iter().zip(temporary_records) {
             let update = table.build_update(row.old, table.list_assignments(row.old, record, None));
-            if let Some(update) = update {
-                add_write(update, row.new, UPDATE_RANK, DerivedKind::Ordinary);
+            let Some(update) = update else { continue };
+            let statements = match strategy {
+                UpdateStrategy::UncheckedTemporaryValues => vec![
+                    Statement::new("PRAGMA ignore_check_constraints = 1"),
+                    update,
+                    Statement::new("PRAGMA ignore_check_constraints = 0"),
+                ],
+                _ => vec![update],
+            };
+            for statement in statements {
+                add_write(statement, row.new, UPDATE_RANK, DerivedKind::Ordinary);
             }
         }
         for (index, row) in deltas.updated.iter().enumerate() {
@@ -254,8 +264,12 @@ pub fn record_best_script(
     let mut record_with = |strategy, causes| record_script(build_script(inputs, strategy, causes)?);
     let mut strategy = UpdateStrategy::KeyOrder;
     let mut result = record_with(strategy, None);
-    for next_strategy in [UpdateStrategy::EventOrder, UpdateStrategy::TemporaryValues] {
-        if result.as_ref().is_err_and(|error| error.sqlite_code == Some(SQLITE_CONSTRAINT_UNIQUE)) {
+    for (sqlite_code, next_strategy) in [
+        (SQLITE_CONSTRAINT_UNIQUE, UpdateStrategy::EventOrder),
+        (SQLITE_CONSTRAINT_UNIQUE, UpdateStrategy::TemporaryValues),
+        (SQLITE_CONSTRAINT_CHECK, UpdateStrategy::UncheckedTemporaryValues),
+    ] {
+        if result.as_ref().is_err_and(|error| error.sqlite_code == Some(sqlite_code)) {
             strategy = next_strategy;
             result = record_with(strategy, None);
         }

@@ -19,7 +19,7 @@ const FIRST_TEMPORARY_INTEGER: i64 = 9_000_000_000_000_000;
 const CONSTRAINTS_SQL: &str =
     r#"SELECT "notnull", type LIKE 'blob' FROM pragma_table_info(?) WHERE name = ?"#;
 
-/// How a script updates its rows. Each is tried only after the previous one has failed a UNIQUE constraint.
+/// How a script updates its rows. Each is tried only after the previous one has failed a constraint.
 #[derive(Clone, Copy, PartialEq)]
 pub enum UpdateStrategy {
     KeyOrder,
@@ -27,6 +27,14 @@ pub enum UpdateStrategy {
     EventOrder,
     /// Like [`Self::EventOrder`], after each released value has been replaced by a temporary one.
     TemporaryValues,
+    /// Like [`Self::TemporaryValues`], and CHECK constraints apply only to the final values.
+    UncheckedTemporaryValues,
+}
+
+impl UpdateStrategy {
+    pub fn has_temporary_values(self) -> bool {
+        matches!(self, Self::TemporaryValues | Self::UncheckedTemporaryValues)
+    }
 }
 
 pub fn sort_by_last_event(

@@ -8,6 +8,7 @@ mod default_mode;
 mod faults;
 mod file_faults;
 mod forced_writes;
+mod full_storage;
 mod hidden_syncs;
 mod link;
 mod manual;

@@ -28,11 +28,18 @@ pub(super) struct ReadPattern {
     is_write_unread: bool,
     /// Whether a read came first the last time.
     expects_read_after_write: bool,
+    /// See [`Device::request_sync_with_all_writes`].
+    syncs_with_all_writes: bool,
 }
 
 impl Default for ReadPattern {
     fn default() -> Self {
-        Self { has_read_since_sync: true, is_write_unread: false, expects_read_after_write: true }
+        Self {
+            has_read_since_sync: true,
+            is_write_unread: false,
+            expects_read_after_write: true,
+            syncs_with_all_writes: false,
+        }
     }
 }
 
@@ -88,6 +95,11 @@ impl Device {
         let pattern = &mut self.read_pattern;
         pattern.has_read_since_sync = true;
         pattern.expects_read_after_write |= std::mem::take(&mut pattern.is_write_unread);
+    }
+
+    /// Makes every later write carry a sync, whose snapshot a transaction on raw pages needs.
+    pub fn request_sync_with_all_writes(&mut self) {
+        self.read_pattern.syncs_with_all_writes = true;
     }
 
     /// Makes the next write that does not run on the device carry a sync.
@@ -161,6 +173,7 @@ impl Device {
         // the device cannot replay exactly.
         let needs_snapshot = |entry: &OutboxEntry| {
             entry.mode == WriteMode::Strict
+                || pattern.syncs_with_all_writes
                 || (is_read_expected && !entry.is_replay_expected_to_match())
         };
         if has_growing_prelude

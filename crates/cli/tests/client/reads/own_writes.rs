@@ -427,3 +427,22 @@ fn page_transaction_reports_the_failed_sync_of_a_stale_page_write() {
     device.link.set_fault(Fault::BlackHole);
     assert_eq!(device.begin_pages().err().map(|it| it.kind), Some(ErrorKind::Unavailable));
 }
+
+#[test]
+fn downloaded_volume_stays_resident_after_strict_writes() {
+    let volume = Volume::create(FIELD_SQL);
+    let mut device = volume.create_device().download_all();
+    for index in 0..12 {
+        let sql = format!(
+            "INSERT INTO job VALUES ({}, 'code{index}{index}a', {index}, '{}', 0)",
+            30_000 + index,
+            "x".repeat(index * 1000)
+        );
+        device.execute(&sql, &[], &create_options(WriteMode::Strict)).unwrap();
+        device.sync().unwrap();
+        device = volume.copy_device(&device);
+        device.set_offline(true);
+        assert_eq!(device.read_value("PRAGMA integrity_check(job)"), "ok".into(), "write {index}");
+        device.set_offline(false);
+    }
+}
