@@ -8,7 +8,7 @@ mod disk;
 #[path = "../../crates/store/src/membership.rs"]
 mod membership;
 #[allow(dead_code)]
-#[path = "../../crates/store/src/object_file.rs"]
+#[path = "../../crates/store/src/object_file/mod.rs"]
 mod object_file;
 #[allow(dead_code, unused_imports)]
 #[path = "../../crates/store/src/page_cache.rs"]

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Each call subscribed with the old id, and only a sync resets a replica.
 
-**Fix.** That error makes the subscription sync. The sync reports it once.
+**Fix.** That error makes the subscription sync. The sync reports it once. A second test found that a restore which has lost a commit was missed: there the next call syncs.
 
-**Test.** `sync/subscription_never_syncs_after_replacement`.
+**Test.** `sync/subscription_never_syncs_after_replacement`, `recovery/subscription_never_syncs_after_restore`.

@@ -109,7 +109,9 @@ impl Subscription {
                     if engine.get_time() >= retry.get_deadline() {
                         retry.record_progress(&engine);
                     }
-                    retry.recover_from(&engine, error)?;
+                    retry.recover_from(&engine, error).inspect_err(|error| {
+                        self.is_behind = error.kind == ErrorKind::VolumeRecreated;
+                    })?;
                     if engine.get_time() >= deadline {
                         return Ok(None);
                     }

@@ -1,7 +1,7 @@
 //! A shard's checks of access tokens, positions and repeated writes against a volume's lineage. `state/lineage.rs` has the rules.
 
 use lazypage_core::{
-    Digest, ErrorKind, Outcome, Result, TransactionId, VolumeId, error,
+    Digest, Outcome, Result, TransactionId, VolumeId, error,
     wire::{HistoryPosition, WriteRef},
 };
 
@@ -74,8 +74,8 @@ impl Shard {
         };
         for deleted_id in deleted_ids {
             let record = match self.find_outcome(deleted_id, reference).await {
-                // It was purged meanwhile.
-                Err(error) if error.kind == ErrorKind::VolumeNotFound => None,
+                // It was purged meanwhile, or has lost its records, which may be why it was replaced.
+                Err(error) if !error.kind.is_transient() => None,
                 lookup => lookup?.record,
             };
             let state = self.lock_state();

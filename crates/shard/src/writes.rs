@@ -181,7 +181,7 @@ impl Shard {
                 let (manifest, outcome_count) =
                     (volume.manifest.clone(), volume.head.outcome_count);
                 let record_floor = volume.get_outcome_floor();
-                let is_replacement = volume.is_replacement();
+                let is_replacement = volume.is_replacement() || volume.fork_origin.is_some();
                 Ok(async move {
                     if record.is_none() {
                         let from_lsn = created_lsn.filter(|_| !is_supplied).unwrap_or(0);

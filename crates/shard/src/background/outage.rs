@@ -23,7 +23,7 @@ impl Shard {
         tokio::select! {
             biased;
             result = Box::pin(work) => result,
-            error = self.wait_for_storage_fault("read") => Err(error),
+            error = self.wait_for_failed_reads() => Err(error),
             error = self.wait_for_stalled_puts() => Err(error),
         }
     }
@@ -33,6 +33,15 @@ impl Shard {
             sleep(POLL_INTERVAL).await;
             if let Some(fault) = self.list_storage_faults().iter().find(|it| it.step == step) {
                 return error!(Unavailable, "the request needs object storage: {}", fault.message);
+            }
+        }
+    }
+
+    async fn wait_for_failed_reads(&self) -> Error {
+        loop {
+            let error = self.wait_for_storage_fault("read").await;
+            if !self.config.ownership.as_ref().is_some_and(|it| it.has_late_answer()) {
+                return error;
             }
         }
     }

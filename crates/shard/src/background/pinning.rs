@@ -25,10 +25,14 @@ impl Shard {
         let mut volumes = BTreeMap::<VolumeId, PinnedVolume>::new();
         loop {
             sleep(PIN_INTERVAL).await;
-            let manifests: BTreeMap<_, _> = (self.lock_state().iter_volumes())
-                .filter(|volume| volume.deletion.is_none())
-                .map(|volume| (volume.head.snapshot.volume_id, volume.manifest.clone()))
-                .collect();
+            let manifests: BTreeMap<_, _> = {
+                let state = self.lock_state();
+                // A write with a supplied id also searches the deleted volumes with its volume's name.
+                (state.iter_volumes())
+                    .filter(|it| it.deletion.is_none() || state.has_named_volume(&it.name))
+                    .map(|volume| (volume.head.snapshot.volume_id, volume.manifest.clone()))
+                    .collect()
+            };
             volumes.retain(|volume_id, _| manifests.contains_key(volume_id));
             let is_leader = self.get_status().is_serving;
             for (volume_id, manifest) in manifests {

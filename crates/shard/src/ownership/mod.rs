@@ -54,6 +54,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// How often each node checks that object storage answers. It is well below the time for which a
 /// failed leader waits, so that its followers notice a shared outage first.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// How long a probe that has timed out still waits for its answer.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(55);
 /// The poll interval until object storage has answered once.
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a takeover waits for a running owner's answer.
@@ -147,6 +149,8 @@ struct Shared {
     is_superseded: AtomicBool,
     probe: Mutex<FaultTracker>,
     unanswered_probe_time: Mutex<Option<Instant>>,
+    /// When a probe last succeeded after its [`POLL_TIMEOUT`].
+    late_answer_time: Mutex<Option<Instant>>,
     pending_puts: PendingPuts<Path>,
 }
 
@@ -177,6 +181,7 @@ impl Ownership {
             is_superseded: AtomicBool::new(false),
             probe: Mutex::default(),
             unanswered_probe_time: Mutex::default(),
+            late_answer_time: Mutex::default(),
             pending_puts: PendingPuts::default(),
         }))
     }
@@ -219,9 +224,8 @@ impl Ownership {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = probes.next() => {
-                    self.0.probe.lock().record_result(&result);
-                    if Result::is_ok(&result) {
+                Some(has_passed) = probes.next() => {
+                    if has_passed {
                         (*self.0.unanswered_probe_time.lock(), has_succeeded) = (None, true);
                         probes.clear();
                     } else if !has_succeeded {
@@ -237,14 +241,30 @@ impl Ownership {
         }
     }
 
-    async fn probe_storage(&self) -> Result<()> {
-        match timeout(POLL_TIMEOUT, self.0.store.get(&get_record_path(0))).await {
-            Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => Ok(()),
-            Ok(Err(cause)) => Err(convert_storage_error(cause)),
-            Err(_) => {
-                bail!(Unavailable, "object storage did not answer a read within {POLL_TIMEOUT:?}")
+    /// Records the result of one read, and returns whether it has succeeded in time.
+    async fn probe_storage(&self) -> bool {
+        let mut read = std::pin::pin!(async {
+            match self.0.store.get(&get_record_path(0)).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(cause) => Err(convert_storage_error(cause)),
             }
+        });
+        if let Ok(result) = timeout(POLL_TIMEOUT, &mut read).await {
+            self.0.probe.lock().record_result(&result);
+            return result.is_ok();
         }
+        let error =
+            error!(Unavailable, "object storage did not answer a read within {POLL_TIMEOUT:?}");
+        self.0.probe.lock().record_result(&Result::<()>::Err(error));
+        if let Ok(Ok(())) = timeout(LATE_ANSWER_TIMEOUT, read).await {
+            *self.0.late_answer_time.lock() = Some(Instant::now());
+        }
+        false
+    }
+
+    /// Returns whether object storage is slow, but has recently answered a probe.
+    pub(crate) fn has_late_answer(&self) -> bool {
+        self.0.late_answer_time.lock().is_some_and(|time| time.elapsed() < POLL_TIMEOUT * 2)
     }
 
     /// Returns the time since the start of the first probe after the last one that succeeded.

@@ -22,7 +22,7 @@ use crate::{VolumeHead, command::Fork};
 pub(crate) struct ForkOrigin {
     pub parent_name: String,
     /// The `ancestor_id` of the parent, of its parent, and so on.
-    ancestor_ids: Vec<VolumeId>,
+    pub(super) ancestor_ids: Vec<VolumeId>,
     pub snapshot: SnapshotId,
     pub page_count: u32,
     pub time_ms: u64,

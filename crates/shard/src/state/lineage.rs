@@ -198,13 +198,15 @@ impl Volume {
 
     /// Returns whether the first snapshot of this import or fork may contain the commit `record` of `other`.
     pub fn may_contain_commit(&self, other: &Volume, record: &OutcomeRecord) -> bool {
-        let is_shared = |history: &EarlierHistory| {
-            history.volume_id.is_some_and(|id| other.has_had_id(id))
-                && record.lsn <= history.last_shared_lsn
-        };
-        self.fork_origin.is_none()
-            || self.lineage.imported_at_ms >= Some(record.time_ms)
-            || self.lineage.earlier_histories.iter().any(is_shared)
+        let Some(origin) = &self.fork_origin else { return true };
+        let histories = self.lineage.earlier_histories.iter();
+        let shared = histories.filter(|it| it.volume_id.is_some_and(|id| other.has_had_id(id)));
+        self.lineage.imported_at_ms >= Some(record.time_ms)
+            || match shared.map(|history| history.last_shared_lsn).max() {
+                Some(last_shared_lsn) => record.lsn <= last_shared_lsn,
+                // A fork of release 0.4.0 has no lineage.
+                None => other.ancestor_id.is_some_and(|id| origin.ancestor_ids.contains(&id)),
+            }
     }
 
     /// Lists the earlier histories, also those that only the fields of release 0.4.0 show.
