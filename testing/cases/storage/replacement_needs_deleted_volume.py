@@ -38,6 +38,8 @@ def run_scenario(name: str, is_purged: bool, is_outage: bool) -> None:
     assert cluster.start_machines()
     replica = lazypage.Client(timeout=15).open_replica("jobs", cluster.create_path())
     replica.sync()
+    # The leadership returns to its default node meanwhile, which then needs the pages too.
+    time.sleep(PIN_SECONDS)
     replica.execute("INSERT INTO job VALUES ('warm')", mode="script")
     time.sleep(PIN_SECONDS)
     if is_outage:

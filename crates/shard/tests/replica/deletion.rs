@@ -11,7 +11,7 @@ const DELETION: TransactionId = TransactionId([1; 16]);
 const UNDELETION: TransactionId = TransactionId([2; 16]);
 
 #[tokio::test(start_paused = true)]
-async fn an_undeleted_volume_keeps_its_id_outcomes_leases_and_slots_across_a_rebuild() {
+async fn an_undeleted_volume_keeps_its_outcomes_leases_and_slots_across_a_rebuild() {
     let lost = TestShard::start(create_short_retention_config()).await;
     let shard = lost.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
@@ -28,11 +28,14 @@ async fn an_undeleted_volume_keeps_its_id_outcomes_leases_and_slots_across_a_reb
 
     let cluster = lost.replace_cluster(create_short_retention_config()).await;
     let report = cluster.rebuild_shard(Default::default()).await.unwrap();
-    assert_eq!((report.volumes.len(), report.deleted_volumes[0].id), (0, model.id));
+    assert_eq!((report.volumes.len(), report.deleted_volumes[0].previous_id), (0, model.id));
+    model.id = report.deleted_volumes[0].id;
     let shard = cluster.wait_for_leader().await;
     sleep_seconds(60).await;
     assert_eq!(shard.list_deleted_volumes().unwrap()[0].deleted_by, "operator");
     shard.undelete_volume(model.id, UNDELETION).await.unwrap();
+    let restore = shard.resolve_volume(&reference).unwrap_err().restore.unwrap();
+    assert_eq!((restore.id, restore.last_lsn), (model.id, 2), "its devices continue");
     shard.collect_garbage_now(model.id).await.unwrap();
     for lsn in [1, 2] {
         model.verify_snapshot(&shard, lsn).await.unwrap();
