@@ -112,6 +112,8 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [huge-pages](decisions/huge-pages.md): Huge pages for a node's heap, code and shared pages; other build settings that were tried.
 - [ageing](decisions/ageing.md): One hour with small caches: idle threads kept freed memory, and gets grow with the data. The target's cost.
 - [node-memory](decisions/node-memory.md): Why a node's memory kept growing, and the allocator settings that stop it.
+- [idle-memory](decisions/idle-memory.md): An idle server returns its allocator's free memory.
+- [attempt-progress](decisions/attempt-progress.md): Each attempt at a slow write keeps its work for the next one.
 - [memory-sizing](decisions/memory-sizing.md): A node derives its memory settings from the machine or its cgroup.
 - [cold-start](decisions/cold-start.md): What makes a node with empty caches slow.
 - [speculative-runs](decisions/speculative-runs.md): A run that skips missing pages lets the node fetch them in parallel.
@@ -130,6 +132,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 - [cpu-balancing](decisions/cpu-balancing.md): Leaders are balanced by CPU time, and the busiest shard stays.
 - [sync-record](decisions/sync-record.md): A record in the machine's memory lets a restarted process rejoin with a majority.
 - [zone-failure](decisions/zone-failure.md): A device learns its leader's successor, and each shard moves once at a failure and once at the return.
+- [leader-handover](decisions/leader-handover.md): A leader that cannot serve hands over, unless its peers have the same fault.
 - [zones](decisions/zones.md): Every rule counts failure domains in place of servers.
 
 ## Storage
