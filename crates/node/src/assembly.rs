@@ -125,6 +125,7 @@ impl Node {
             layer_store,
             restore_source,
             feed_schemas: Default::default(),
+            registered_generations: Default::default(),
             request_tracker: Arc::default(),
         })
     }

@@ -4,6 +4,7 @@
 //! `state/names.rs` in `lazypage-shard` has the protocol.
 
 mod calls;
+mod lost_forks;
 mod repair;
 
 use calls::{NameReply, call_shard};
@@ -14,6 +15,7 @@ use lazypage_core::{
 };
 use lazypage_shard::{Delegation, NameClaim, Shard};
 use lazypage_transport::find_shard_id;
+pub use lost_forks::RegisteredGenerations;
 pub use repair::{repair_all_shards, run_name_repair, share_deleted_names};
 
 use crate::node::Node;
@@ -114,9 +116,16 @@ pub async fn list_deleted_volumes(
     Ok(volumes)
 }
 
+/// Like [`claim_name`], for a volume that does not have `name` yet. It also fails with `VolumeExists` if a
+/// rebuild has yet to recover a fork with that name.
+pub async fn claim_unused_name(node: &Node, shard: &Shard, name: &str) -> Result<NameClaim> {
+    Box::pin(lost_forks::check_all_shards(node, shard, Some(name))).await?;
+    claim_name(node, shard, name).await
+}
+
 /// Lets a volume of `shard`, which this node leads, take `name`. Fails with `VolumeExists` if a volume
 /// of another shard has it. The claim has the fence for the command, unless `shard` is the home shard.
-pub async fn claim_name(node: &Node, shard: &Shard, name: &str) -> Result<NameClaim> {
+async fn claim_name(node: &Node, shard: &Shard, name: &str) -> Result<NameClaim> {
     let home_id = find_home_shard(node, name);
     if shard.get_id() == home_id {
         return delegate_name(node, shard, name, None)

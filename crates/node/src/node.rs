@@ -47,6 +47,7 @@ pub struct Node {
     /// The volumes in which this node has looked for math indexes of an earlier release.
     pub(crate) math_checked_volume_ids: quick_cache::sync::Cache<VolumeId, ()>,
     pub(crate) feed_schemas: crate::operations::feed::SchemaCache,
+    pub(crate) registered_generations: crate::names::RegisteredGenerations,
     /// Has one more owner for each request in flight.
     pub(crate) request_tracker: Arc<()>,
 }

@@ -6,7 +6,10 @@
 
 mod sources;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{Digest, Error, ErrorKind, Result, bail, wire::RebuildOptions};
@@ -89,16 +92,54 @@ impl Shard {
 
     /// Returns this cluster's generation, if it may have predecessors that a rebuild has yet to adopt.
     async fn find_incomplete_generation(&self) -> Result<Option<Generation>> {
+        let generation = self.find_later_generation().await?;
+        let has_report = self.lock_state().header.rebuild_report.is_some();
+        Ok(generation.filter(|it| it.oldest_owned >= it.current && !has_report))
+    }
+
+    /// Returns this cluster's generation, unless that is the first in its object storage.
+    async fn find_later_generation(&self) -> Result<Option<Generation>> {
         let generation = self.lock_state().header.generation;
         let generation = match generation {
             Some(generation) => generation,
             None => self.ensure_generation(self.get_serving_term()?).await?,
         };
         let Some(ownership) = &self.config.ownership else { return Ok(None) };
-        let is_complete = generation.oldest_owned < generation.current
-            || self.lock_state().header.rebuild_report.is_some()
-            || ownership.is_first_generation(generation.current).await;
-        Ok((!is_complete).then_some(generation))
+        Ok((!ownership.is_first_generation(generation.current).await).then_some(generation))
+    }
+
+    /// Returns the number of the applied generation. A restore raises it.
+    pub fn get_generation_number(&self) -> Option<u32> {
+        self.lock_state().header.generation.map(|generation| generation.current)
+    }
+
+    /// On the leader, returns the number of the generation, if that may adopt or have adopted volumes.
+    pub async fn find_adopting_generation(&self) -> Result<Option<u32>> {
+        Ok(self.find_later_generation().await?.map(|generation| generation.current))
+    }
+
+    /// On the leader, returns the names of the lost cluster's forks that a rebuild has yet to adopt, without
+    /// the deleted ones. It returns `None` while the checkpoint of a restore is not stored.
+    pub async fn list_lost_fork_names(&self) -> Result<Option<BTreeSet<Arc<str>>>> {
+        let mut names = BTreeSet::new();
+        let Some(generation) = self.find_incomplete_generation().await? else {
+            return Ok(Some(names));
+        };
+        let Sources { volumes, oldest_generation, .. } = self.find_sources(true).await?;
+        if oldest_generation >= generation.current
+            && self.lock_state().header.has_unfinished_restore()
+        {
+            return Ok(None);
+        }
+        for LostVolume { mut volume, .. } in volumes {
+            if volume.fork_origin.is_some() && volume.is_named() {
+                assign_adopted_id(&mut volume, generation, None);
+                if !self.lock_state().has_had_volume(volume.head.snapshot.volume_id) {
+                    names.insert(volume.name);
+                }
+            }
+        }
+        Ok(Some(names))
     }
 
     /// On the leader of the home shard of `name`, before a volume takes it. While a rebuild is
@@ -107,12 +148,15 @@ impl Shard {
         if self.find_incomplete_generation().await?.is_none() {
             return Ok(());
         }
-        let Sources { volumes, deleted_names, mut retired_names, .. } =
+        let Sources { volumes, deleted_names, mut retired_names, delegated_names, .. } =
             self.find_sources(true).await?;
         let (digest, mut used_names) =
             (Digest::hash_bytes(name.as_bytes()), DeletedNames::default());
         let has_name = |it: &LostVolume| *it.volume.name == *name && !it.volume.head.is_importing;
-        if deleted_names.contains_id(&digest) || volumes.iter().any(has_name) {
+        if deleted_names.contains_id(&digest)
+            || delegated_names.contains(name)
+            || volumes.iter().any(has_name)
+        {
             used_names.insert_id(digest, ());
         }
         retired_names.retain(|other, _| *other == digest);

@@ -15,7 +15,7 @@ use lazypage_transport::server::FrameSink;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{delegate_name, repair};
+use super::{delegate_name, lost_forks, repair};
 use crate::{node::Node, routing::encode_name_request};
 
 /// Includes the wait for a leader, and that leader's own call to a third shard.
@@ -50,6 +50,9 @@ pub enum NameRequest {
     FindHolder(String),
     /// Deletes this volume, whose name a recovery has also given to a later one.
     DeleteNamesake(VolumeId),
+    /// Fails with `VolumeExists` if the shard has yet to adopt a fork with the name, and registers an
+    /// adopted one. Replies `registered_generation`.
+    CheckLostFork(Option<String>),
 }
 
 /// The fields that its [`NameRequest`] does not mention are empty.
@@ -66,6 +69,8 @@ pub struct NameReply {
     /// See [`Shard::list_deleted_names`].
     pub deleted_names: Vec<Digest>,
     pub name_holder: Option<NameHolder>,
+    /// See [`lost_forks::RegisteredGenerations`].
+    pub registered_generation: Option<u32>,
 }
 
 fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
@@ -154,7 +159,14 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         NameRequest::DeleteNamesake(id) => {
             repair::delete_namesake(shard, id, shard.get_name_fence()).await?
         }
-        NameRequest::Repair => repair::register_forks(node, shard).await?,
+        NameRequest::Repair => Box::pin(lost_forks::register_all_forks(node, shard)).await?,
+        NameRequest::CheckLostFork(name) => {
+            let generation = node.registered_generations.get_generation(shard.get_id());
+            if let Some(name) = name {
+                Box::pin(lost_forks::check_lost_fork(node, shard, &name)).await?;
+            }
+            reply.registered_generation = generation;
+        }
     }
     Ok(reply)
 }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use lazypage_core::{ErrorKind, Result, TransactionId, VolumeId, bail};
 use lazypage_shard::{NameHolder, Shard};
 
-use super::{NameRequest, call_shard, claim_name, find_home_shard, read_delegation};
+use super::{NameRequest, call_shard, claim_name, find_home_shard, lost_forks, read_delegation};
 use crate::node::Node;
 
 /// From this cluster version, the nodes answer `FindHolder` and `DeleteNamesake`.
@@ -23,7 +23,8 @@ const NAMES_PER_REQUEST: usize = 1000;
 /// From this cluster version, the home shard of a name records each deletion.
 const RETIRED_NAMES_CLUSTER_VERSION: u32 = 5;
 
-/// Repairs the shards that this node leads, until it is dropped. Without forks it sends nothing.
+/// Repairs the shards that this node leads, until it is dropped. Without forks, a cluster that was
+/// never rebuilt sends nothing.
 pub async fn run_name_repair(node: &Node) {
     loop {
         tokio::time::sleep(REPAIR_INTERVAL).await;
@@ -31,12 +32,17 @@ pub async fn run_name_repair(node: &Node) {
         let shards =
             shards.iter().filter(|shard| shard.get_status().is_serving && !shard.is_unverified());
         let repair_shard = async |shard: &Shard| {
-            let result = register_forks(node, shard).await;
+            let result = lost_forks::register_all_forks(node, shard).await;
             if let Err(error) = result.and(remove_unused_delegations(node, shard).await) {
                 tracing::debug!(shard = shard.get_id(), %error, "cannot repair the names of forks");
             }
         };
-        join_all(shards.map(repair_shard)).await;
+        join_all(shards.clone().map(repair_shard)).await;
+        // Afterwards a creation no longer depends on the availability of every shard.
+        let initialized_shard = shards.into_iter().find(|it| it.get_generation_number().is_some());
+        if let Some(shard) = initialized_shard {
+            _ = lost_forks::check_all_shards(node, shard, None).await;
+        }
     }
 }
 
@@ -72,9 +78,13 @@ pub async fn share_deleted_names(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Tells the home shards of the forks of `shard` where those are.
-pub(super) async fn register_forks(node: &Node, shard: &Shard) -> Result<()> {
-    let (shard_id, fork_names) = (shard.get_id(), shard.list_fork_names());
+/// Tells the home shards of `fork_names`, from [`Shard::list_fork_names`], that those forks are on `shard`.
+pub(super) async fn register_forks(
+    node: &Node,
+    shard: &Shard,
+    fork_names: BTreeMap<String, Option<VolumeId>>,
+) -> Result<()> {
+    let shard_id = shard.get_id();
     let mut names_by_home = BTreeMap::<u32, Vec<String>>::new();
     for name in fork_names.keys() {
         names_by_home.entry(find_home_shard(node, name)).or_default().push(name.clone());

@@ -13,7 +13,7 @@ use super::{
     feed::{send_commits, send_new_commits},
     write::{Intent, Writer},
 };
-use crate::names::{claim_name, has_later_namesake, list_deleted_volumes, retire_name};
+use crate::names::{claim_unused_name, has_later_namesake, list_deleted_volumes, retire_name};
 
 /// Commits in one reply to `Log`.
 const MAX_LOG_LENGTH: u32 = 10_000;
@@ -47,7 +47,7 @@ pub async fn run_admin_operation(
         }
     }
     if matches!(operation, Create { .. }) {
-        claim_name(context.node, shard, &volume.name).await?;
+        claim_unused_name(context.node, shard, &volume.name).await?;
     }
     let volume_id = match operation {
         Fork { ref name, id, lsn } => {
@@ -57,7 +57,7 @@ pub async fn run_admin_operation(
                 (!context.claims.includes_all_volumes(), rand::random());
             let request =
                 ForkRequest { parent_id, lsn, id, name, device, has_named_token, lease_id };
-            shard.fork_volume(request, claim_name(context.node, shard, name)).await?;
+            shard.fork_volume(request, claim_unused_name(context.node, shard, name)).await?;
             tracing::info!(volume = volume.name, fork = name, %id, device, "forked a volume");
             id
         }
@@ -226,7 +226,7 @@ async fn undelete_volume(
     let Some(id) = find_stored_volume(context, volume).await? else {
         bail!(VolumeNotFound, "no deleted volume {:?} has that id", volume.name);
     };
-    let claim = claim_name(context.node, context.shard, &volume.name);
+    let claim = claim_unused_name(context.node, context.shard, &volume.name);
     context.shard.undelete_claimed_volume(id, transaction_id, claim).await?;
     tracing::warn!(volume = volume.name, %id, device = context.claims.device, "undeleted a volume");
     Ok(id)

@@ -54,6 +54,8 @@ pub(super) struct Sources {
     pub deleted_names: DeletedNames,
     /// The retired names of the checkpoints.
     pub retired_names: RetiredNames,
+    /// The names that the checkpoints delegate to the shards of forks.
+    pub delegated_names: BTreeSet<String>,
     /// Why the volumes of the generations before that one are unknown.
     pub damage: Option<Error>,
     /// For each generation that was read, the volumes that it has or had.
@@ -113,6 +115,7 @@ impl Sources {
         for (digest, retired_name) in &header.retired_names {
             self.retired_names.entry(*digest).or_insert_with(|| retired_name.clone());
         }
+        self.delegated_names.extend(header.name_directory.delegations.keys().cloned());
         self.purge_watermark = self.purge_watermark.max(header.purge_watermark);
         self.deleted_names.insert_older_ids(header.iter_deleted_names().collect());
         sort_by_deletion(&header, &mut volumes);
