@@ -5,7 +5,8 @@
 //! and the held ones are read, however many there are.
 //!
 //! A point whose record is damaged or lost may be discontinuous. So it stays until it would have expired,
-//! and its successor counts as discontinuous.
+//! and its successor counts as discontinuous. A point whose marker is lost resembles an abandoned claim. So a
+//! point of another cluster than its predecessor counts as discontinuous too, and the newest is always read.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -80,7 +81,9 @@ fn select_roots(points: &[ListedPoint]) -> Option<Vec<&RestorePoint>> {
     let oldest = points.first().filter(|point| point.is_intact)?;
     points.last().filter(|point| point.is_intact)?;
     let later_roots = points.iter().zip(&points[1..]).filter(|(previous, point)| {
-        point.is_intact && (point.record.is_discontinuous || !previous.is_intact)
+        let has_other_cluster = point.record.cluster != previous.record.cluster;
+        point.is_intact
+            && (point.record.is_discontinuous || !previous.is_intact || has_other_cluster)
     });
     Some(later_roots.map(|(_, point)| point).chain([oldest]).map(|it| &it.record).collect())
 }
@@ -151,8 +154,15 @@ impl Expiry {
             let other_points = claims.iter().chain(roots.1.iter().map(|hold| &hold.point));
             delete_blobs(repository, &points, other_points.collect(), newest_sequence).await?;
         }
-        if let Some(root_points) = root_points.filter(|_| roots != self.swept_roots)
-            && let Some(paths) = find_garbage(repository, root_points, &claims, &roots.1).await?
+        // The newest point is not in `roots`, since each round would then list all objects.
+        let read_points = root_points.zip(points.last()).map(|(mut read_points, newest)| {
+            if !read_points.contains(&&newest.record) {
+                read_points.push(&newest.record);
+            }
+            read_points
+        });
+        if let Some(read_points) = read_points.filter(|_| roots != self.swept_roots)
+            && let Some(paths) = find_garbage(repository, read_points, &claims, &roots.1).await?
         {
             let garbage = BTreeSet::from_iter(paths.iter().filter_map(|it| parse_object_path(it)));
             let result = repository.delete_paths(paths).await;
@@ -169,7 +179,7 @@ impl Expiry {
         repository: &Repository,
         listing: &PointListing,
     ) -> Result<Vec<ListedPoint>> {
-        let mut unread = BTreeSet::from_iter(listing.iter_points().cloned());
+        let mut unread = BTreeSet::from_iter(listing.iter_points());
         self.intact_points.retain(|point| unread.remove(&point.get_path()));
         let (points, damaged_paths) = repository.read_points(Vec::from_iter(unread)).await?;
         self.intact_points.extend(points);
@@ -285,6 +295,18 @@ mod tests {
         assert_eq!(select_expired(&points, 50, 5), [1, 2, 3].into());
     }
 
+    #[test]
+    fn point_of_another_cluster_than_its_predecessor_is_a_root() {
+        let points =
+            Vec::from_iter([0, 0, 1, 1].into_iter().zip(1..).map(|(cluster_number, sequence)| {
+                let mut record = build_point(sequence, 0, 0);
+                record.cluster.cluster_id = Digest::hash_bytes(&[cluster_number]);
+                ListedPoint { path: record.get_path(), record, is_intact: true }
+            }));
+        let roots = select_roots(&points).unwrap();
+        assert_eq!(BTreeSet::from_iter(roots.iter().map(|point| point.sequence)), [1, 3].into());
+    }
+
     /// Stores the point `sequence`, whose only blob is a list of revocations, and returns it.
     async fn store_point(repository: &Repository, sequence: u64, is_damaged: bool) -> RestorePoint {
         let revocations = repository.write_blob(sequence, vec![0]).await.unwrap();
@@ -320,10 +342,7 @@ mod tests {
             });
             let context = format!("damage_mask {damage_mask:b}, retention_ms {retention_ms}");
             let listing = repository.list_points().await.unwrap();
-            assert!(
-                listing.iter_points().cloned().eq(points.iter().map(|it| it.get_path())),
-                "{context}"
-            );
+            assert!(listing.iter_points().eq(points.iter().map(|it| it.get_path())), "{context}");
             let blob_names = repository.list_paths("states").await.unwrap();
             assert!(blob_names.iter().eq(points.iter().map(|it| &it.revocations)), "{context}");
 

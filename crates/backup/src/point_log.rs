@@ -59,9 +59,18 @@ pub struct PointListing {
 }
 
 impl PointListing {
-    /// Iterates over the claims that have their marker, oldest first.
-    pub(crate) fn iter_points(&self) -> impl DoubleEndedIterator<Item = &String> {
-        self.paths.keys().filter(|path| self.paths.contains_key(&format!("{path}{MARKER_SUFFIX}")))
+    /// Iterates over the paths of the points, oldest first.
+    ///
+    /// An expiry leaves a marker without its claim only below a point that has both. Above the newest such
+    /// point, a marker is a point whose record is lost.
+    pub(crate) fn iter_points(&self) -> impl DoubleEndedIterator<Item = String> {
+        let newest = self.iter_marked_claims().rfind(|(path, _)| self.paths.contains_key(*path));
+        let complete_sequence = newest.map_or(0, |(_, sequence)| sequence);
+        (self.iter_marked_claims())
+            .filter(move |(path, sequence)| {
+                *sequence > complete_sequence || self.paths.contains_key(*path)
+            })
+            .map(|(path, _)| path.to_owned())
     }
 
     /// Iterates over the path and the sequence of each claim that a marker names, oldest first. The
@@ -80,12 +89,12 @@ impl PointListing {
 
     /// Returns whether `point` is complete and has not expired.
     pub fn contains_point(&self, point: &RestorePoint) -> bool {
-        self.iter_points().any(|path| *path == point.get_path())
+        self.iter_points().any(|path| path == point.get_path())
     }
 
     /// Returns the sequence of the newest point, or 0.
     pub(crate) fn get_newest_sequence(&self) -> u64 {
-        self.iter_points().next_back().map_or(0, |path| self.paths[path])
+        self.iter_marked_claims().next_back().map_or(0, |(_, sequence)| sequence)
     }
 
     /// Returns the highest sequence that any writer has claimed, or 0.
@@ -104,7 +113,11 @@ impl Repository {
 
     /// Returns all intact restore points, oldest first, and the paths of the damaged records.
     pub async fn read_all_points(&self) -> Result<(Vec<RestorePoint>, Vec<String>)> {
-        self.read_points(self.list_points().await?.iter_points().cloned().collect()).await
+        let paths = self.list_points().await?.iter_points().collect();
+        let (points, mut damaged_paths) = self.read_points(paths).await?;
+        // Only a search tells a lost record from an expired one.
+        damaged_paths.extend(self.search_points(u64::MAX).await?.damaged_paths);
+        Ok((points, BTreeSet::from_iter(damaged_paths).into_iter().collect()))
     }
 
     /// Returns the intact restore points at `paths`, and the paths of the damaged ones. It omits
@@ -126,7 +139,7 @@ impl Repository {
         Ok((points, damaged_paths))
     }
 
-    /// Returns `None` if the record is absent. An empty one is damaged, since no listing has it otherwise.
+    /// Returns `None` if the record is absent. An empty one is damaged.
     async fn read_point(&self, path: &str) -> Result<Option<RestorePoint>> {
         self.read_file(path).await?.map(|content| decode_record(path, &content)).transpose()
     }
@@ -140,7 +153,7 @@ impl Repository {
     pub async fn search_points(&self, time_ms: u64) -> Result<PointSearch> {
         let mut previous_paths = Vec::new();
         'listing: loop {
-            let paths = Vec::from_iter(self.list_points().await?.iter_points().rev().cloned());
+            let paths = Vec::from_iter(self.list_points().await?.iter_points().rev());
             let is_repeated = std::mem::replace(&mut previous_paths, paths.clone()) == paths;
             let mut damaged_paths = Vec::new();
             for path in paths {
@@ -233,6 +246,32 @@ mod tests {
         let previous_sequence = listing.get_newest_sequence();
         let is_added = repository.add_point(&point, previous_sequence).await.ok()?;
         is_added.then_some((point.sequence, previous_sequence))
+    }
+
+    #[tokio::test]
+    async fn lost_records_after_the_newest_intact_point_are_damaged_and_can_be_continued() {
+        const POINT_COUNT: u64 = 4;
+        for loss_mask in 0..1 << POINT_COUNT {
+            let repository = Repository::new(Arc::new(FaultyStore::new(0)));
+            for id in 0..POINT_COUNT {
+                add_next_point(&repository, id).await.unwrap();
+            }
+            let mut expected_paths = Vec::new();
+            for point in repository.read_all_points().await.unwrap().0 {
+                if loss_mask >> point.id & 1 == 1 {
+                    repository.delete_paths(vec![point.get_path()]).await.unwrap();
+                    expected_paths.push(point.get_path());
+                } else {
+                    expected_paths.clear();
+                }
+            }
+            let (_, damaged_paths) = repository.read_all_points().await.unwrap();
+            assert_eq!(damaged_paths, expected_paths, "loss_mask {loss_mask:b}");
+            let search = repository.search_points(u64::MAX).await.unwrap();
+            assert_eq!(search.get_last_sequence(), POINT_COUNT);
+            let sequences = add_next_point(&repository, POINT_COUNT).await;
+            assert_eq!(sequences, Some((POINT_COUNT + 1, POINT_COUNT)));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -219,7 +219,9 @@ async fn describe_backup(arguments: &TargetArguments, verify: bool) -> Result<Re
         }
     }
     if let Some(path) = damaged_paths.first().filter(|_| verify) {
-        return Err(error!(Corrupt, "{path} of the backup does not match its digest").into());
+        return Err(
+            error!(Corrupt, "{path} of the backup is lost or does not match its digest").into()
+        );
     }
     let points = Vec::from_iter(points.iter().map(|point| {
         json!({ "time": format_point_time(point), "time_ms": point.created_at_ms, "volume_count": point.count_volumes() })
