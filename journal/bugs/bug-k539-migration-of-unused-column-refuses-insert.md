@@ -9,7 +9,7 @@ without a column list was refused.
 
 **Cause.** An insert's digest covers all columns of the device's schema, and a missing column had a hash of its own. The resolution inserted all recorded columns.
 
-**Fix.** For an insert, a missing column is compared with the new column in its position, or else counts as NULL. The resolution leaves out a missing column that the statement
+**Fix.** For an insert, a missing column is compared with the new column in its position if that has its default (K926), or else counts as NULL. The resolution leaves out a missing column that the statement
 did not assign. A recorded INSERT with too few values gets a list of the table's first columns, and its digest decides.
 
 **Rejected.** Uploading the defaults of each inserted table would also cover a dropped default, and would add bytes to every queued INSERT.

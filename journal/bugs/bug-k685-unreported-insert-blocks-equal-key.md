@@ -1,6 +1,6 @@
 # K685: an unreported refusal of an insert blocks the writes that state its key
 
-Status: fixed for a write whose read token shows the committed row; open for other writes (`outbox/k685_unreported_insert_blocks_edit_without_token`)
+Status: open
 
 **Found by** reading the code, while K535 was fixed.
 
@@ -8,10 +8,9 @@ Status: fixed for a write whose read token shows the committed row; open for oth
 
 **Cause.** The SQL does not show whether the application means its own row or the committed one.
 
-**Fix.** A key does not count if the write's read token has returned a row with that primary key, and with another value than the refused insert stored. The server verifies
-the token, so the application has seen the committed row.
+**Rejected.** Letting the write pass edits the row of another device (K296, and `rowids/trigger_rowid_of_refused_insert_names_other_row`).
 
-**Rejected.** Letting every write pass edits the row of another device (K296, and `rowids/trigger_rowid_of_refused_insert_names_other_row`). Without a token, the same SQL follows a read of
-either row, so the device cannot tell them apart.
+**Undone.** Commit `79307d6d` let a write pass if its read token had returned that key with other values. A result does not say which table a column comes from, which caused K927.
+Not tried: marking each token with the writes that its view included.
 
 **Test.** `outbox/k685_unreported_insert_blocks_equal_key`.

@@ -22,7 +22,7 @@ failed one. The older value then replaced the newer one (K526, K527). That happe
   device first, so that an increment or an edit of another row is still retried. A script that searches may overlap in any row (K736).
 - A blocked `script` write that reads its column in a subquery may or may not build on the newer value, so the conflict lists both values (K731).
 - The SQL of the schema's triggers says whether a trigger chooses a value, stores the time, or derives it from the current rows. The map has a third hash for
-  a cell that a newer write's trigger has changed. The resolved write restores a newer value that an older trigger replaces with a chosen one (K739).
+  a cell that a newer write's trigger has changed. The resolved write restores a newer value that an older trigger replaces with a copy (K739, K925).
 - A released `script` write that searches, and can assign a column that a newer write has assigned, is sent with the expectations of its run on the device (K736).
 - A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
   One that was sent before the failure needs no run: it commits only if it does not depend on the failed write. The first version counted it

@@ -26,7 +26,7 @@ A write that begins after a refusal cannot have read the refused write. Only a n
 | The new write contains | It is |
 | --- | --- |
 | An allocated rowid of the failed write | Refused by its call, until that write is resolved, retried or discarded |
-| An explicit key, or a rowid of SQLite's own rule | Blocked until the refusal is reported, unless its read token shows another row under that key (K685) |
+| An explicit key, or a rowid of SQLite's own rule | Blocked until the refusal is reported (K685) |
 | Neither | Independent, also if it assigns the same cell (a force of a copy then keeps its expectations, K686) |
 
 ## A wrong guess

@@ -7,6 +7,7 @@
 //! Invariant: only a force applies a superseded assignment. A newer write whose changes are not
 //! known may have assigned every column that its SQL can write.
 
+mod copies;
 mod expressions;
 mod triggers;
 

@@ -15,16 +15,13 @@ SETUP_SQL = """
     CREATE TABLE job(id INTEGER PRIMARY KEY, summary, changed_at);
     CREATE TABLE gate(id INTEGER PRIMARY KEY, is_open, is_used);
     CREATE TABLE event(id INTEGER PRIMARY KEY, job_id INT, amount INT);
-    CREATE TABLE label(amount INTEGER PRIMARY KEY, name);
     INSERT INTO job VALUES (1, 0, NULL);
-    INSERT INTO gate VALUES (1, 1, 0);
-    INSERT INTO label VALUES (3, 'older'), (5, 'newer');"""
+    INSERT INTO gate VALUES (1, 1, 0);"""
 UPDATE_SQL = "UPDATE job SET summary = {} WHERE id = new.job_id"
 TRIGGERS = {
     "copy": UPDATE_SQL.format("new.amount"),
     "copy with time": UPDATE_SQL.format("new.amount, changed_at = strftime('%J', 'now')"),
     "long copy": UPDATE_SQL.format("printf('%.*c', 1000 * new.amount, 'x')"),
-    "lookup": UPDATE_SQL.format("(SELECT name FROM label WHERE amount = new.amount)"),
     "REPLACE": "REPLACE INTO job VALUES (new.job_id, new.amount, NULL)",
     "upsert": "INSERT INTO job VALUES (1, 0, 0) ON CONFLICT DO UPDATE SET summary = new.amount",
     "counter": UPDATE_SQL.format("summary + new.amount"),

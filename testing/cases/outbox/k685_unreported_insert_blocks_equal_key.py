@@ -22,15 +22,4 @@ for name, is_reported in (("control: a reported refusal", True), ("an unreported
     assert screen.rows == [("A7", 2)], screen.rows
     _, error = capture_error(tablet.execute, EDIT_SQL, mode="checked", based_on=screen.read_token)
     check_result(name, not error, error)
-
-volume = cluster.create_volume(SETUP_SQL)
-tablet = cluster.open_resident_replica(volume)
-tablet.queue_script("INSERT INTO part VALUES ('A7', 1)")
-tokens = [tablet.query(f"SELECT {columns} FROM part").read_token for columns in ("*", "code")]
-cluster.client.execute_remote(volume, "INSERT INTO part VALUES ('A7', 2)")
-tablet.execute("INSERT INTO note VALUES ('unrelated')", mode="checked")
-for token in tokens:
-    _, error = capture_error(tablet.execute, EDIT_SQL, mode="checked", based_on=token)
-    rows = cluster.read_committed_rows(volume, "SELECT stock FROM part")
-    check_result("a token of the refused row changes nothing", error and rows == [(2,)], error)
 exit_with_status()

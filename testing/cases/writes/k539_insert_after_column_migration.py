@@ -1,5 +1,5 @@
 """Input: a device queues an INSERT. A migration then drops, renames or adds columns.
-Expected: the write commits if it stores the recorded values, and uses no dropped column. One that has left a dropped
+Expected: the write commits if it stores the recorded values, and uses no dropped or renamed column. One that has left a dropped
 column to a default other than NULL is refused, and commits after "mine". No value of a dropped column is lost silently.
 Fault: another state, or other rows.
 """
@@ -17,7 +17,7 @@ SCENARIOS = (
     (NAMED, ["DROP unused", "RENAME flag TO other", "ADD added DEFAULT 1"], "sync"),
     (NAMED, ["DROP flag"], "mine"),
     (UNNAMED, ["ADD added DEFAULT 1", "ADD more"], "sync"),
-    (UNNAMED, ["RENAME unused TO other"], "sync"),
+    (UNNAMED, ["RENAME unused TO other"], "never"),
     (UNNAMED, ["DROP unused"], "never"),
     (UNNAMED, ["DROP unused", "ADD added"], "never"),
     ("INSERT INTO note(unused, body) VALUES ('value', 'seal')", ["DROP unused"], "never"),

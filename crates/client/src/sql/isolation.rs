@@ -27,9 +27,10 @@ impl Replica {
     }
 
     /// Returns the sequence of an awaited write that a read must wait for, because a visible write follows.
+    /// Only a connection waits. Any other handle reads both writes, so that an outage delays no resident read.
     pub(crate) fn find_blocking_sequence(&self, shared: &Shared) -> Option<u64> {
-        let awaited =
-            self.settings.is_isolated.then(|| shared.state.find_awaited_entry(|_| true))??;
+        let may_wait = self.settings.is_isolated && self.settings.connection_id != 0;
+        let awaited = may_wait.then(|| shared.state.find_awaited_entry(|_| true))??;
         let end_sequence = self.find_hidden_suffix(shared).unwrap_or(u64::MAX);
         Some(awaited.sequence).filter(|&sequence| sequence < end_sequence)
     }

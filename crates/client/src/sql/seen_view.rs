@@ -22,12 +22,15 @@ use super::{attempt::Attempt, session::Session, write::checked::limit_expectatio
 use crate::{Replica, engine::Shared, view::View};
 
 /// The seen view as the last check has left it.
+#[derive(Clone)]
 pub(crate) struct SeenView {
     pub view: View,
     /// How many of the seen snapshot's commits it includes.
     commit_count: usize,
     /// The writes that it includes after those.
     later_ids: Vec<TransactionId>,
+    /// If `view` is partial: the last complete one, from which a check that may fetch pages continues.
+    complete_prefix: Option<Box<SeenView>>,
 }
 
 /// Iterates over the device's writes that follow the seen snapshot and its first `commit_count` commits.
@@ -196,14 +199,23 @@ impl Replica {
     /// The caller holds the writer guard.
     fn open_seen_view(&self, may_fetch: bool) -> Result<Option<Session>> {
         let mut shared = self.engine.lock();
-        let cached = shared.seen_view.take().filter(|cached| {
+        let cached = shared.seen_view.take().and_then(|cached| {
+            if may_fetch && cached.view.progress.is_partial {
+                return cached.complete_prefix.map(|prefix| *prefix);
+            }
+            Some(cached)
+        });
+        let cached = cached.filter(|cached| {
             let ids = iterate_own_ids(&shared, cached.commit_count).take(cached.later_ids.len());
             ids.eq(cached.later_ids.iter().copied())
-                && !(may_fetch && cached.view.progress.is_partial)
         });
         let Some(seen) = shared.get_seen_snapshot() else { return Ok(None) };
         let (snapshot, foreign_move_count) = (seen.snapshot, seen.foreign_move_count);
-        let cached = cached.filter(|cached| cached.view.snapshot == snapshot);
+        let mut cached = cached.filter(|cached| cached.view.snapshot == snapshot);
+        let complete_prefix = cached.as_mut().and_then(|it| match it.view.progress.is_partial {
+            true => it.complete_prefix.take(),
+            false => Some(Box::new(it.clone())),
+        });
         let applied_count = cached.as_ref().map_or(0, |it| it.commit_count + it.later_ids.len());
         let commit_count = seen.commits.len();
         let commits =
@@ -235,8 +247,9 @@ impl Replica {
             session.replay_own_write(write.script.clone(), &options)?;
         }
         let mut shared = self.engine.lock();
-        shared.seen_view =
-            Some(SeenView { view: session.get_view().clone(), commit_count, later_ids });
+        let view = session.get_view().clone();
+        let complete_prefix = complete_prefix.filter(|_| view.progress.is_partial);
+        shared.seen_view = Some(SeenView { view, commit_count, later_ids, complete_prefix });
         shared.drop_outdated_seen_view();
         drop(shared);
         Ok(Some(session))

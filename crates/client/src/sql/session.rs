@@ -229,7 +229,13 @@ impl Session {
     pub fn run_script(&mut self, script: &Arc<Script>, options: RunOptions) -> Result<Execution> {
         script.statements.iter().try_for_each(refuse_data_version)?;
         self.get_reader().set_query(script.clone());
-        self.get_connection().run_script(script, &options)
+        let result = self.get_connection().run_script(script, &options);
+        // A failed read in a virtual table's constructor leaves SQLite with the rolled-back schema, under a
+        // cookie that a later view can have.
+        if result.is_err() && lazypage_executor::may_change_schema(script) {
+            self.forbid_reuse();
+        }
+        result
     }
 
     /// Adds `script`, and the pages read since the last call, to the working set.

@@ -1,7 +1,8 @@
 //! Keeps a newer write's value in a cell that a trigger of an older write assigns.
 //!
 //! A resolution cannot leave out a part of a trigger, so the resolved write stores the newer value
-//! again after its last statement.
+//! again after its last statement. It does so only for a copy: any other newer value may have been
+//! computed from rows that lack the older write.
 
 use lazypage_core::{
     Result, error,
@@ -40,13 +41,14 @@ impl Rebase<'_, '_> {
             let mut row = RowConflict::new(table, key.clone(), RowCause::SideEffect);
             let mut has_chosen_value = false;
             for (name, newer) in transition.iterate_overwritten_cells() {
-                let value = state.triggers.find_value(table, name);
-                if value.is_some_and(|value| value != TriggerValue::Derived)
+                let is_copy = state.triggers.is_copy(table, name);
+                if (is_copy
+                    || state.triggers.find_value(table, name) == Some(TriggerValue::Timestamp))
                     && find_value(&by_trigger.after, name) == find_value(&transition.after, name)
                     && state.find_newer_value(write, (table, key, name)) == NewerValue::Chosen
                 {
                     // A timestamp stays with the values that it dates. Alone, it dates this write.
-                    has_chosen_value |= value == Some(TriggerValue::Chosen);
+                    has_chosen_value |= is_copy;
                     row.add_column(name, [newer; 3]);
                 }
             }

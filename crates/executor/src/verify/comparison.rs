@@ -163,7 +163,7 @@ impl TableDigest {
     }
 
     /// Like [`Self::hash_whole_row`], for a new row of a table that has lost a recorded column. The row
-    /// is equal if a renamed column has the recorded value, and if a dropped one was NULL.
+    /// is equal if a renamed column has its default, as recorded, and if a dropped one was NULL.
     fn hash_migrated_insert(
         &mut self,
         rowid: ValueRef<'_>,
@@ -173,9 +173,11 @@ impl TableDigest {
         let mut indexes = Vec::from_iter(self.projection.iter());
         let mut next_index = 0;
         for position in 0..indexes.len() {
-            // A rename keeps the position among the other columns.
-            let is_renamed =
-                next_index < self.table.columns.len() && !indexes.contains(&Some(next_index));
+            // A rename keeps the position among the other columns. An unrelated column can take that
+            // position too, so it must not receive a value from the statement.
+            let column = self.table.columns.get(next_index).zip(values.get(next_index));
+            let is_renamed = column.is_some_and(|(column, value)| column.is_default(*value))
+                && !indexes.contains(&Some(next_index));
             indexes[position] = indexes[position].or(is_renamed.then_some(next_index));
             next_index = indexes[position].map_or(next_index, |index| index + 1);
         }

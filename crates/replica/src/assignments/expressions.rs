@@ -31,7 +31,7 @@ pub(super) fn normalize_name(token: &Token) -> String {
 }
 
 /// Returns the index of the first of `terminators` outside parentheses, or the length of `tokens`.
-fn find_terminator(tokens: &[Token], terminators: &[&str]) -> usize {
+pub(super) fn find_terminator(tokens: &[Token], terminators: &[&str]) -> usize {
     let mut depth = 0;
     let is_terminator = |index: &usize| {
         let token = &tokens[*index];

@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::script::tokens::{Token, tokenize};
 
+use super::copies::{
+    has_query, is_unconditional_insert_trigger, list_key_columns, remove_new_columns,
+};
 use super::expressions::{
     Dependence, classify_expression, is_any_keyword, list_assignments, normalize_name,
 };
@@ -28,6 +31,10 @@ struct ColumnSources {
     trigger_tables: BTreeSet<String>,
     /// The names in the expressions that have a subquery.
     queried_names: BTreeSet<String>,
+    /// Whether the stored rows may decide the value or the execution of one of them.
+    may_depend_on_rows: bool,
+    /// The columns by which they select their rows.
+    key_columns: BTreeSet<String>,
 }
 
 /// The columns that the triggers of a schema store, by lowercase table and column. An empty column
@@ -50,7 +57,7 @@ fn reads_time(expression: &[Token]) -> bool {
 
 /// Returns whether `expression`, which has no subquery, names a stored column other than `column`.
 /// `new` and `old` are the assigned row if `is_own_table`.
-fn reads_other_column(expression: &[Token], column: &str, is_own_table: bool) -> bool {
+pub(super) fn reads_other_column(expression: &[Token], column: &str, is_own_table: bool) -> bool {
     const KEYWORDS: &str = "AND AS BETWEEN CASE COLLATE DISTINCT ELSE END ESCAPE FALSE FROM GLOB IN IS \
         ISNULL LIKE NOT NOTNULL NULL OR THEN TRUE WHEN X CURRENT_TIMESTAMP CURRENT_DATE CURRENT_TIME";
     expression.iter().enumerate().any(|(index, token)| {
@@ -78,28 +85,33 @@ impl TriggerAssignments {
     /// Adds the trigger on `table` that `sql` creates.
     pub fn add_trigger(&mut self, table: &str, sql: &str) {
         let table = table.to_ascii_lowercase();
-        let body = Vec::from_iter(tokenize(sql).skip_while(|token| !token.is_keyword("BEGIN")));
+        let tokens = Vec::from_iter(tokenize(sql));
+        let header_length = tokens.iter().take_while(|token| !token.is_keyword("BEGIN")).count();
+        let (header, body) = tokens.split_at(header_length);
+        let is_unconditional = is_unconditional_insert_trigger(header, body);
         for statement in body.split(|token| token.text == ";") {
+            let key_columns = list_key_columns(statement).filter(|_| is_unconditional);
             if let Some(index) = statement.iter().position(|token| token.is_keyword("INTO"))
                 && let [target, rest @ ..] = &statement[index + 1..]
             {
                 let rest = rest.iter().take_while(|token| !token.is_keyword("CONFLICT")).copied();
-                self.add_source(
-                    &table,
-                    (normalize_name(target), String::new()),
-                    &Vec::from_iter(rest),
-                );
+                let column = (normalize_name(target), String::new());
+                let sources = self.add_source(&table, column, &Vec::from_iter(rest));
+                sources.may_depend_on_rows |= !is_unconditional;
             }
             for assignment in list_assignments(statement) {
                 let (target, expression) = (&assignment.target, assignment.expression);
                 for column in assignment.columns {
-                    let has_query = expression.iter().any(|token| token.is_keyword("SELECT"));
-                    let is_derived = classify_expression(expression, &column, target)
-                        == Dependence::Certain
-                        || (!has_query
+                    let dependence =
+                        classify_expression(&remove_new_columns(expression), &column, target);
+                    let is_derived = dependence == Dependence::Certain
+                        || (!has_query(expression)
                             && reads_other_column(expression, &column, *target == table));
                     let sources = self.add_source(&table, (target.clone(), column), expression);
                     sources.value = sources.value.max(is_derived.then_some(TriggerValue::Derived));
+                    sources.may_depend_on_rows |=
+                        key_columns.is_none() || dependence > Dependence::Fallback;
+                    sources.key_columns.extend(key_columns.iter().flatten().cloned());
                 }
             }
         }
@@ -113,7 +125,8 @@ impl TriggerAssignments {
     ) -> &mut ColumnSources {
         let sources = self.columns.entry(column).or_default();
         sources.trigger_tables.insert(trigger_table.to_owned());
-        if expression.iter().any(|token| token.is_keyword("SELECT")) {
+        if has_query(expression) {
+            sources.may_depend_on_rows = true;
             sources.queried_names.extend(expression.iter().map(normalize_name));
         }
         let value =
@@ -139,6 +152,21 @@ impl TriggerAssignments {
             value => value,
         });
         find_sources(column).max(inserted)
+    }
+
+    /// Returns whether triggers store in `column` of `table` only constants and values of rows that
+    /// statements insert. The last write then decides the value, whatever the earlier ones have stored.
+    pub fn is_copy(&self, table: &str, column: &str) -> bool {
+        let find_sources = |table: &str, column: &str| {
+            self.columns.get(&(table.to_ascii_lowercase(), column.to_ascii_lowercase()))
+        };
+        let is_independent = |sources: &ColumnSources| {
+            !sources.may_depend_on_rows
+                && sources.trigger_tables.iter().all(|name| find_sources(name, "").is_none())
+                && sources.key_columns.iter().all(|name| find_sources(table, name).is_none())
+        };
+        self.find_value(table, column) == Some(TriggerValue::Chosen)
+            && [column, ""].iter().filter_map(|name| find_sources(table, name)).all(is_independent)
     }
 }
 
@@ -180,5 +208,38 @@ mod tests {
         let mut triggers = TriggerAssignments::default();
         triggers.add_trigger("job", "BEGIN UPDATE job SET total = new.price * 2; END");
         assert_eq!(triggers.find_value("job", "total"), Some(Derived));
+    }
+
+    #[test]
+    fn only_unconditional_assignments_of_inserted_values_are_copies() {
+        const INSERT: &str = "INSERT ON event";
+        const COPY: &str = "UPDATE job SET note = new.note";
+        for (event, body, expected) in [
+            (INSERT, "$", true),
+            (INSERT, "UPDATE job SET note = coalesce(new.note, note)", true),
+            (INSERT, "$, total = (SELECT sum(a) FROM event WHERE a) WHERE id = 1", true),
+            (INSERT, "$ WHERE new.code = job.code AND new.kind > 1", true),
+            (INSERT, "REPLACE INTO job VALUES (new.id, new.note)", true),
+            ("INSERT ON event WHEN new.kind = 1", "$", true),
+            ("INSERT ON event WHEN (SELECT count(*) FROM event) > 1", "$", false),
+            ("UPDATE ON event", "$", false),
+            (INSERT, "$ WHERE id = new.id AND note < new.note", false),
+            (INSERT, "$ WHERE id = new.id AND remaining = 0", false),
+            (INSERT, "$ WHERE new.id IN selection", false),
+            (INSERT, "$, version = new.version WHERE version = new.previous", false),
+            (INSERT, "$ FROM stock", false),
+            (INSERT, "$ || (SELECT total FROM stock)", false),
+            (INSERT, "$; INSERT INTO event VALUES (1)", false),
+            (INSERT, "SELECT RAISE(IGNORE) FROM stock; $", false),
+            (INSERT, "DELETE FROM job WHERE a; INSERT OR IGNORE INTO job VALUES (1)", false),
+        ] {
+            let sql = format!("CREATE TRIGGER t AFTER {event} BEGIN {body}; END");
+            let sql = sql.replace('$', COPY);
+            let mut triggers = TriggerAssignments::default();
+            triggers.add_trigger("event", &sql);
+            assert_eq!(triggers.is_copy("Job", "Note"), expected, "{sql}");
+            // A truncated statement must not cause a panic.
+            (0..sql.len()).for_each(|length| triggers.add_trigger("event", &sql[..length]));
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use lazypage_core::{
     Error, TransactionId,
     script::{
-        RowChange, RowChangeKind, Script, TokenQuery, Value,
+        RowChangeKind, Script, Value,
         tokens::tokenize,
         write_set::{
             VOLUME_KEY, compute_pair_key, compute_part_key, compute_rowid_key, compute_stated_key,
@@ -53,47 +53,6 @@ fn needs_any_key(script: &Script, failed: &Script, mut keys: impl Iterator<Item 
         BTreeSet::from_iter(own.intersection(&other).map(|(_, _, key)| *key))
     });
     keys.any(|key| !(has_written(script, key) && recreated_keys.contains(&key)))
-}
-
-/// Returns the explicit primary keys that `failed` has inserted, and under which the read token of `script`
-/// has returned a row with other values. The server verifies that the committed row has those values.
-fn list_keys_of_other_rows(script: &Script, failed: &Script) -> BTreeSet<u64> {
-    let is_read_as_other_row = |insert: &RowChange, query: &TokenQuery| {
-        let result = query.statement.expect.as_ref().and_then(|it| it.result.as_ref());
-        let Some(sample) =
-            result.filter(|it| it.origins.is_empty()).and_then(|it| it.sample.as_ref())
-        else {
-            return false;
-        };
-        let has_table = tokenize(&query.statement.sql).any(|it| {
-            it.text.trim_matches(['"', '`', '[', ']']).eq_ignore_ascii_case(&insert.table)
-        });
-        let is_other_row = |row: &Vec<Value>| {
-            let get_value =
-                |name: &String| row.get(sample.columns.iter().position(|it| it == name)?);
-            let is_different = |(name, _, own): &_| {
-                get_value(name).is_some_and(|it| it != own && !it.may_be_abbreviated())
-            };
-            insert.key.iter().all(|(name, value)| get_value(name) == Some(value))
-                && insert.columns.iter().any(is_different)
-        };
-        has_table && sample.rows.iter().any(is_other_row)
-    };
-    let (mut read_keys, mut own_keys) = (BTreeSet::new(), BTreeSet::new());
-    for change in &failed.write_set.row_changes {
-        let mut queries = script.based_on.iter().flat_map(|token| &token.queries);
-        let rowid = change.assigned_rowid.map(|assigned| Value::Integer(assigned.rowid));
-        let is_assigned = |(_, value): &(String, Value)| Some(value) == rowid.as_ref();
-        let is_read = change.kind == RowChangeKind::Insert
-            && !change.key.iter().any(is_assigned)
-            && queries.any(|query| is_read_as_other_row(change, query));
-        // The same value can also be a key of another row of `failed`.
-        let keys = if is_read { &mut read_keys } else { &mut own_keys };
-        keys.extend(change.key.iter().filter_map(|(_, value)| compute_stated_key(value)));
-        let values = change.columns.iter().filter(|_| !is_read);
-        own_keys.extend(values.filter_map(|cell| compute_stated_key(&cell.2)));
-    }
-    &read_keys - &own_keys
 }
 
 impl ReplicaState {
@@ -143,9 +102,7 @@ impl ReplicaState {
                     .iter()
                     .any(|other| has_written(&failed, compute_pair_key(key, *other)))
         };
-        let read_keys = list_keys_of_other_rows(script, &failed);
-        let keys = named_keys.iter().copied();
-        let keys = keys.filter(|key| *key != VOLUME_KEY && !read_keys.contains(key));
+        let keys = named_keys.iter().copied().filter(|key| *key != VOLUME_KEY);
         needs_any_key(
             script,
             &failed,

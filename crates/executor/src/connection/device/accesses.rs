@@ -68,6 +68,11 @@ fn find_constrained_part(definition: &str, column: &str) -> Option<TablePart> {
     }
 }
 
+fn has_replace_clause(sql: &str) -> bool {
+    let mut pairs = tokenize(sql).zip(tokenize(sql).skip(1));
+    pairs.any(|(token, next)| token.is_keyword("REPLACE") && next.text != "(")
+}
+
 /// Returns `None` if the tables that a statement reads are not known. Each of `statements` comes with
 /// whether it is a query of the read token.
 fn collect_accesses<'a>(
@@ -150,9 +155,7 @@ fn collect_accesses<'a>(
             let Some(name) = schema.find_ordinary_name(content_name) else { return Ok(None) };
             read.insert((hash_table(name), TablePart::All));
         }
-        let may_replace = tokenize(sql)
-            .zip(tokenize(sql).skip(1))
-            .any(|(token, next)| token.is_keyword("REPLACE") && next.text != "(");
+        let may_replace = has_replace_clause(sql);
         for (table, columns) in &accesses.assigned_columns {
             let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
             let parts = parts.chain(may_replace.then_some(TablePart::All));
@@ -167,7 +170,11 @@ fn collect_accesses<'a>(
         }
         let only_inserts = matches!(target, Some((TableAction::Insert, _)))
             && accesses.resized_tables.len() == 1
-            && !may_replace;
+            && !may_replace
+            && !session.list_definitions("type = 'table'")?.iter().any(|(table, definition)| {
+                accesses.resized_tables.iter().any(|it| it.eq_ignore_ascii_case(table))
+                    && has_replace_clause(definition)
+            });
         let part = if only_inserts { TablePart::NewRows } else { TablePart::All };
         written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), part)));
     }
