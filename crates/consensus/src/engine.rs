@@ -259,6 +259,7 @@ impl Engine {
             link.heartbeat_lane.record_main_response();
             return self.handle_messages(target, replies);
         }
+        link.heartbeat_lane.record_main_failure();
         link.retry_time = Some(self.environment.now + self.environment.heartbeat_interval / 2);
         for (&group_id, replica) in &mut self.replicas {
             replica.handle_send_failure(&mut self.environment.get_context(group_id), target);
@@ -430,20 +431,24 @@ impl Engine {
                 continue;
             }
             let (mut batch, group_ids) = link.start_batch(outbox);
+            let may_send_entries = link.heartbeat_lane.may_send_entries();
+            let mut has_lost_entries = false;
             for group_id in group_ids {
                 let running = self.replicas.get_mut(&group_id).and_then(GroupReplica::get_running);
                 let context = &mut self.environment.get_context(group_id);
-                let max_bytes = batch.get_remaining_bytes();
-                if let Some(RunningReplica { raft, .. }) = running
-                    && let Some(request) = raft.build_append(context, target, max_bytes)
-                {
+                let max_bytes = if may_send_entries { batch.get_remaining_bytes() } else { 0 };
+                let Some(RunningReplica { raft, .. }) = running else { continue };
+                has_lost_entries |= raft.has_lost_entries(target);
+                if let Some(request) = raft.build_append(context, target, max_bytes) {
                     let has_peer_incarnations = raft.may_change_membership(target, &request);
                     batch.add_message(context.build_message(request.into(), has_peer_incarnations));
                 }
             }
             if !batch.messages.is_empty() || link.is_probe_due {
                 link.record_batch(now);
-                link.heartbeat_lane.record_main_batch(batch.bytes, now, heartbeat_interval);
+                if !has_lost_entries {
+                    link.heartbeat_lane.record_main_batch(batch.bytes, now, heartbeat_interval);
+                }
                 effects.batches.push((target, batch.messages));
             }
         }

@@ -136,7 +136,9 @@ impl RunningReplica {
     ) -> Result<(), Error> {
         match body {
             Body::Request(Request::OfferLeadership(id)) => {
-                let is_accepted = self.published.is_recovered && !context.is_releasing_leadership;
+                let is_accepted = self.published.is_recovered
+                    && !context.is_releasing_leadership
+                    && !self.raft.has_handed_over;
                 context.send_after_sync(sender, Reply::LeadershipOffer { id, is_accepted });
                 Ok(())
             }
@@ -315,7 +317,7 @@ impl RunningReplica {
 
     /// Offers leadership to the voters that rank above this node, or to any if this node is about to stop.
     /// A busy group waits while a member that ranks above this node warms up, so that it moves only once.
-    /// A voter that cannot serve gets no offer.
+    /// A voter that cannot serve gets no offer, except as the last choice of a node that is about to stop.
     fn balance_leadership(&mut self, context: &Context) {
         let applied_end = self.get_applied_end();
         let is_busy = applied_end
@@ -325,7 +327,10 @@ impl RunningReplica {
         let is_candidate = |target: &NodeId| {
             context.is_releasing_leadership || (is_settled && *target != context.node_id)
         };
-        for target in self.shared.rank_members().into_iter().take_while(is_candidate) {
+        let mut targets =
+            Vec::from_iter(self.shared.rank_members().into_iter().take_while(is_candidate));
+        targets.sort_by_key(|target| self.raft.has_failed_follower(*target));
+        for target in targets {
             if !context.is_releasing_leadership && self.raft.has_failed_follower(target) {
                 continue;
             }

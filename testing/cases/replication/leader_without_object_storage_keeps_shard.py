@@ -6,53 +6,35 @@ Fault: it keeps the shard, whose uncached reads fail, and whose backlog grows un
 """
 
 import time
-from pathlib import Path
 
 from support import check_result, exit_with_status, wait_until
-from support.consensus import PEER_PORT_OFFSET, PeerProxy, ServeCluster
+from support.consensus import ProxiedStorageCluster
 
 OUTAGE_SECONDS = 10
-storage_proxies: dict[int, PeerProxy] = {}
-
-
-class ProxiedStorageCluster(ServeCluster):
-    def write_cluster_file(self, source_id: int | None = None) -> Path:
-        path = super().write_cluster_file(source_id)
-        if source_id:
-            port = self.s3_mock.server_port
-            storage_proxies[source_id] = PeerProxy(port)
-            proxy_port = storage_proxies[source_id].base_port + PEER_PORT_OFFSET
-            path.write_text(path.read_text().replace(f':{port}"', f':{proxy_port}"'))
-        return path
 
 
 def get_leader_id() -> int:
     return int(cluster.get_json("volume", "info", volume)["leader"].removeprefix("node"))
 
 
-def count_handovers() -> int:
-    logs = [cluster.get_log_path(machine_id).read_text() for machine_id in cluster.machine_ids]
-    return "".join(logs).count("this node cannot serve")
-
-
 cluster = ProxiedStorageCluster(shard_count=1, tuning="placement.balance_load = false")
 cluster.bootstrap_machines()
 (volume,) = cluster.create_volumes(1)
 assert wait_until(lambda: get_leader_id() == 1, 60)
-initial_count = count_handovers()
+initial_count = cluster.count_handovers()
 for is_blocked in (True, False):
-    for proxy in storage_proxies.values():
+    for proxy in cluster.storage_proxies.values():
         proxy.set_blocked(is_blocked)
     time.sleep(OUTAGE_SECONDS)
-handover_count = count_handovers() - initial_count
+handover_count = cluster.count_handovers() - initial_count
 check_result("a shared outage moves no leader", handover_count == 0, handover_count)
 
-storage_proxies[1].set_blocked(True)
+cluster.storage_proxies[1].set_blocked(True)
 start_time = time.monotonic()
 has_moved = wait_until(lambda: get_leader_id() != 1, 30)
 check_result("the leader hands over", has_moved, f"{time.monotonic() - start_time:.1f} s")
 time.sleep(OUTAGE_SECONDS)
 check_result("the shard stays away", get_leader_id() != 1, get_leader_id())
-storage_proxies[1].set_blocked(False)
+cluster.storage_proxies[1].set_blocked(False)
 check_result("the shard returns", wait_until(lambda: get_leader_id() == 1, 60), get_leader_id())
 exit_with_status()

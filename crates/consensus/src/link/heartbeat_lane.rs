@@ -3,6 +3,9 @@
 //! An entry is never split, so on a slow link its batch can take longer than an election timeout. A
 //! *heartbeat batch* has no entries, and its failure changes no follower's progress. The large batch may
 //! outlast its own timeout too: its connection still delivers it, and the later batches after it.
+//!
+//! A leader whose large batches are lost must be replaced. So a batch that repeats lost entries gets no
+//! heartbeats, and after a failure the main connection must answer before it carries further entries.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ pub(crate) struct HeartbeatLane {
     /// left since the last response on the main connection.
     period: Option<(Instant, Instant)>,
     is_batch_in_flight: bool,
+    /// Whether a batch on the main connection has failed during `period`.
+    has_main_failure: bool,
 }
 
 impl HeartbeatLane {
@@ -33,7 +38,17 @@ impl HeartbeatLane {
     }
 
     pub fn record_main_response(&mut self) {
-        self.period = None;
+        (self.period, self.has_main_failure) = (None, false);
+    }
+
+    pub fn record_main_failure(&mut self) {
+        self.has_main_failure = self.period.is_some();
+    }
+
+    /// Returns whether the next main batch may have entries. An acknowledged heartbeat ends a follower's
+    /// probe, but does not show whether the large batch has arrived.
+    pub fn may_send_entries(&self) -> bool {
+        !self.has_main_failure
     }
 
     pub fn is_batch_due(&self, now: Instant) -> bool {
@@ -70,5 +85,17 @@ mod tests {
         assert!(lane.is_batch_due(now + second));
         lane.record_main_response();
         assert!(!lane.is_batch_due(now + second));
+    }
+
+    #[test]
+    fn entries_wait_for_a_main_response_after_a_large_batch_has_failed() {
+        let mut lane = HeartbeatLane::default();
+        lane.record_main_failure();
+        assert!(lane.may_send_entries());
+        lane.record_main_batch(LARGE_BATCH_BYTES, Instant::now(), Duration::from_millis(100));
+        lane.record_main_failure();
+        assert!(!lane.may_send_entries());
+        lane.record_main_response();
+        assert!(lane.may_send_entries());
     }
 }

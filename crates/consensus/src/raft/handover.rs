@@ -40,6 +40,7 @@ impl Raft {
         context: &Context,
         list_targets: impl FnOnce() -> Vec<NodeId>,
     ) {
+        self.has_handed_over &= context.health == Health::Failed;
         let Some(leader) = &mut self.leader else { return };
         let is_follower_quorum = |predicate: &dyn Fn(&Progress) -> bool| {
             let is_counted = |node_id| leader.followers.get(&node_id).is_some_and(predicate);
@@ -71,6 +72,7 @@ impl Raft {
                 is_unreachable,
                 "this node cannot serve; transferring leadership"
             );
+            self.has_handed_over = context.health == Health::Failed;
             // After a failed transfer, writes continue for a whole period.
             let followers = self.leader.iter_mut().flat_map(|it| it.followers.values_mut());
             followers.for_each(|progress| progress.healthier_ticks = 0);

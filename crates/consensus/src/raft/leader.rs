@@ -155,6 +155,12 @@ impl Raft {
         context.request_append(sender);
     }
 
+    /// Returns whether the next entries for `target` have been sent there before.
+    pub fn has_lost_entries(&self, target: NodeId) -> bool {
+        let follower = self.leader.as_ref().and_then(|leader| leader.followers.get(&target));
+        follower.is_some_and(Progress::has_lost_entries)
+    }
+
     /// Returns an append for `target` that has no entries, and that every log matches.
     pub fn build_heartbeat(&mut self, context: &Context, target: NodeId) -> Option<Request> {
         let is_vote_durable = self.campaign_sequence <= context.synced_sequence;

@@ -31,6 +31,8 @@ pub(super) struct Progress {
     /// The end and size of each unacknowledged append.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// The latest contiguous range of entries that has been sent in this term.
+    sent_indexes: Range<u64>,
     /// Replies to requests with a lower serial are ignored.
     min_serial: u64,
     pub answered_serial: u64,
@@ -126,6 +128,11 @@ impl Progress {
         self.start_probe(next_serial);
     }
 
+    /// Returns whether the follower has reported that it lacks an entry that was sent to it.
+    pub fn has_lost_entries(&self) -> bool {
+        self.sent_indexes.contains(&self.next_index)
+    }
+
     pub fn has_sendable_entries(&self, log: &GroupLog) -> bool {
         !self.is_probing
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
@@ -156,7 +163,11 @@ impl Progress {
         if has_entries {
             entries = log.get_entries(self.next_index..u64::MAX, max_bytes);
             let byte_count = entries.iter().map(Entry::estimate_bytes).sum();
+            if !self.has_lost_entries() && self.next_index != self.sent_indexes.end {
+                self.sent_indexes = self.next_index..self.next_index;
+            }
             self.next_index += entries.len() as u64;
+            self.sent_indexes.end = self.sent_indexes.end.max(self.next_index);
             self.in_flight.push_back((self.next_index, byte_count));
             self.in_flight_bytes += byte_count;
         }

@@ -109,6 +109,9 @@ pub(crate) struct Raft {
     pub(super) lost_node: Option<NodeId>,
     /// A snapshot from the leader, which the caller should load.
     pub(super) offered_snapshot: Option<Snapshot>,
+    /// Whether this replica has started a handover during its node's current failure. It then declines
+    /// offers, which a leader of 0.4.0 makes regardless of its health.
+    pub has_handed_over: bool,
 }
 
 /// Draws the delay before a replica without a leader campaigns.
@@ -143,6 +146,7 @@ impl Raft {
             is_standby: false,
             lost_node: None,
             offered_snapshot: None,
+            has_handed_over: false,
         }
     }
 

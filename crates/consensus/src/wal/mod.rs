@@ -7,6 +7,7 @@
 //! - A segment's first frame repeats the hard state of every group, so an older segment is needed
 //!   only for its live entries.
 //! - A segment with dropped entries is deleted after a few [`ERASURE_INTERVAL`]s, even in an idle log.
+//!   On a nearly full disk, it stays while it has live entries that are too large to copy.
 //! - Opening copies the live state to a new segment, which drops a torn tail and makes durable
 //!   whatever a crashed process left in the page cache. If the disk lacks the space for that copy,
 //!   opening rewrites the last frame in place, and keeps the segments.
@@ -149,6 +150,17 @@ impl State {
             .unwrap_or(self.segment + 1)
     }
 
+    /// Returns the bytes that a next segment with a copy of `copied_groups` frees, and those that it takes.
+    fn estimate_rotation_bytes(&self, copied_groups: &[GroupId]) -> (u64, u64) {
+        let first_segment = self.find_first_segment(copied_groups);
+        let freed_bytes = (self.segment_sizes.iter().chain([(&self.segment, &self.offset)]))
+            .filter_map(|(segment, size)| (*segment < first_segment).then_some(size))
+            .sum();
+        let copied_logs = copied_groups.iter().filter_map(|group_id| self.groups.get(group_id));
+        let copied_bytes: usize = copied_logs.map(GroupLog::get_entry_bytes).sum();
+        (freed_bytes, copied_bytes as u64 + self.hard_state_bytes)
+    }
+
     /// Records the disk's `space`. If it is nearly full, starts a segment early to delete purged entries.
     fn handle_space(&mut self, space: DiskSpace) {
         let queued_bytes = self.queue.iter().map(|frame| frame.data.len() as u64).sum();
@@ -173,11 +185,7 @@ impl State {
                 copied_bytes += entry_bytes;
             }
         }
-        let first_segment = self.find_first_segment(&copied_groups);
-        let freed_bytes: u64 = (self.segment_sizes.iter().chain([(&self.segment, &self.offset)]))
-            .filter_map(|(segment, size)| (*segment < first_segment).then_some(size))
-            .sum();
-        let written_bytes = copied_bytes + self.hard_state_bytes;
+        let (freed_bytes, written_bytes) = self.estimate_rotation_bytes(&copied_groups);
         if freed_bytes > 2 * written_bytes + self.segment_bytes / MIN_RECLAIMED_DIVISOR {
             self.start_segment(&copied_groups);
         }
@@ -185,6 +193,7 @@ impl State {
 
     /// Starts a segment if that is due for the deletion of dropped entries. The entries of a busy
     /// group leave the old segments with its next checkpoint, which saves their copy.
+    /// On a nearly full disk, the segment must free more space than it takes.
     fn erase_dropped_entries(&mut self) {
         if self.last_garbage_segment < Some(self.first_segment)
             || self.rotation_time.elapsed() < ERASURE_INTERVAL
@@ -198,6 +207,12 @@ impl State {
         let idle_groups =
             self.groups.iter().filter(|it| it.1.get_entry_bytes() <= MAX_IDLE_GROUP_BYTES);
         copied_groups.extend(idle_groups.map(|(group_id, _)| *group_id));
+        if self.disk_pressure != DiskPressure::None {
+            let (freed_bytes, written_bytes) = self.estimate_rotation_bytes(&copied_groups);
+            if freed_bytes <= written_bytes {
+                return;
+            }
+        }
         self.start_segment(&copied_groups);
     }
 

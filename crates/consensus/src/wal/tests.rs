@@ -225,6 +225,30 @@ async fn dropped_entries_leave_the_disk_of_an_idle_log() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn nearly_full_disk_starts_a_segment_for_erasure_only_if_that_frees_space() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(Some(110_000));
+    let wal = Arc::new(Wal::open(1, disk.open_handle(), 32 << 20).await.unwrap());
+    let writer = wal.clone();
+    tokio::spawn(async move { writer.run_writer().await });
+    wal.write_records(2, [build_append(0, 5000)]);
+    wal.write_records(1, [build_append(0, 95_000)]);
+    wal.write_records(0, [build_append(0, 77), Record::Purge(LogId::new(1, 0))]);
+    let list_segments_after_syncs = async || {
+        for _ in 0..10 {
+            wal.request_sync();
+            wal.flush().await.unwrap();
+            tokio::time::sleep(ERASURE_INTERVAL).await;
+        }
+        Vec::from_iter(disk.get_image().into_keys())
+    };
+    assert_eq!(list_segments_after_syncs().await, [1]);
+    wal.write_records(1, [Record::Purge(LogId::new(1, 0))]);
+    assert_eq!(list_segments_after_syncs().await, [2]);
+    assert_eq!(read_image(disk.get_image()).await, read_content(&wal));
+}
+
 #[tokio::test]
 async fn missing_segment_is_detected() {
     let disk = MemoryDisk::new(0);
