@@ -32,7 +32,8 @@ fn a_device_continues_on_an_undeleted_volume_also_after_a_rebuild() {
                 cluster.layout().root()
             ));
         }
-        assert_eq!(cli.run_ok("volume undelete jobs")["volume_id"], info["volume_id"]);
+        let has_same_id = cli.run_ok("volume undelete jobs")["volume_id"] == info["volume_id"];
+        assert_eq!(has_same_id, !is_rebuilt);
         assert_eq!(
             list_field(&cli.run_ok("lease list jobs"), "leases", "lease_id"),
             list_field(&leases, "leases", "lease_id")
