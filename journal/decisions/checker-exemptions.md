@@ -14,7 +14,7 @@ A model reviewer who had not written the fix replaced all three.
 
 | Exemption | What it requires | Still wider than its cause |
 | --- | --- | --- |
-| `is_superseded` in `audit/supersessions.rs` | Each cell of the write was assigned by a write that the same replica queued after it and before the resolution, and that succeeded. The cells come from the generated SQL and from the compared rows. | A cell that already had the write's value needs no newer write, if another cell has one. A newer increment counts as an assignment. If the newer commit was not observed, its SQL and its local run count. |
+| `is_superseded` in `audit/supersessions.rs` | Each cell of the write was assigned by a write that the same replica queued after it and before the resolution, and that succeeded, or that the same resolution kept and the application then discarded (K906). The cells come from the generated SQL and from the compared rows. | A cell that already had the write's value needs no newer write, if another cell has one. A newer increment counts as an assignment. If the newer commit was not observed, its SQL and its local run count. |
 | `has_superseding_write` in `testing/promises/retry_checker.py` | A later write of the replica, or of its source before the copy, assigns one of the cells. | That write may have failed. For a `script` write, any later write suffices (K740). An online `retry` or a force also makes a write one (K780). For a refused resolution, the named column in any row suffices (K782). |
 | `Submissions` in `testing/load` | The device has started a later write of the same counter. | The same two, and a restored device keeps the writes that followed its backup. |
 

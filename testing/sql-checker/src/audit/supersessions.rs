@@ -131,10 +131,17 @@ impl Audit<'_> {
         assignments.map(|(cell, _)| cell).chain(changes.iter().flatten().cloned()).collect()
     }
 
-    /// Returns whether one of the newer writes of `resolution` has assigned `cell` on the server.
+    /// Returns whether one of the newer writes of `resolution` has assigned `cell` on the server, or was
+    /// kept by `resolution` with that assignment until the application discarded it.
     fn is_superseded_cell(&self, resolution: &ConflictResolution, (key, index): &Cell) -> bool {
         let newer_writes = resolution.newer_writes.iter().map(|it| &self.log.writes[*it]);
-        let mut cells = newer_writes.flat_map(|newer| self.list_applied_cells(newer));
+        let mut cells = newer_writes.flat_map(|newer| {
+            let is_kept = newer.fate.resolutions.iter().any(|it| it.token == resolution.token);
+            match is_kept && newer.fate.is_abandoned {
+                true => self.list_assignments(newer).0.into_keys().collect(),
+                false => self.list_applied_cells(newer),
+            }
+        });
         cells.any(|other| other.0 == *key && (other.1.is_none() || other.1 == *index))
     }
 
@@ -218,6 +225,29 @@ mod tests {
             let mut log = create_log(&[SET_HOURS], &[SET_HOURS]);
             mutate(&mut log);
             assert!(!is_accepted(&log), "mutation {index}");
+        }
+    }
+
+    #[test]
+    fn discarded_newer_write_must_be_of_the_same_resolution() {
+        let is_accepted_after = |newer, mutate: fn(&mut Log)| {
+            let mut log = create_log(&[SET_HOURS], &[newer]);
+            let fate = &mut log.writes[1].fate;
+            (fate.outcome, fate.is_abandoned) = (None, true);
+            fate.resolutions.push(create_resolution(1, Vec::new()));
+            mutate(&mut log);
+            is_accepted(&log)
+        };
+        assert!(is_accepted_after(SET_HOURS, |_| {}));
+        assert!(!is_accepted_after(SET_STATUS, |_| {}));
+        let mutations: [fn(&mut Log); 4] = [
+            |log| log.writes[1].fate.is_abandoned = false,
+            |log| log.writes[1].fate.resolutions.clear(),
+            |log| log.writes[1].fate.resolutions[0] = create_resolution(2, Vec::new()),
+            |log| log.writes[0].fate.resolutions[0].newer_writes.clear(),
+        ];
+        for (index, mutate) in mutations.into_iter().enumerate() {
+            assert!(!is_accepted_after(SET_HOURS, mutate), "mutation {index}");
         }
     }
 
