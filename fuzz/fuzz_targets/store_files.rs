@@ -19,6 +19,9 @@ mod protocol;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/server/reserve.rs"]
 mod reserve;
+#[allow(dead_code)]
+#[path = "../../crates/store/src/server/stall.rs"]
+mod stall;
 #[path = "../../crates/store/src/server/tombstones.rs"]
 mod tombstones;
 

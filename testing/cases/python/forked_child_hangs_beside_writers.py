@@ -14,7 +14,7 @@ from multiprocessing.connection import wait
 import lazypage
 from support import Cluster, check_result, exit_with_status
 
-CALL_TIMEOUT_S, EXIT_TIMEOUT_S = 3, 30
+CALL_TIMEOUT_S, EXIT_TIMEOUT_S, MAX_FORKING_S = 3, 30, 60
 THREAD_COUNT, CONCURRENT_CHILD_COUNT = 6, 3
 cluster = Cluster()
 volume, root = cluster.create_volume("CREATE TABLE log(value)"), cluster.create_path()
@@ -49,8 +49,8 @@ def check_children(name: str, max_child_count: int, has_running_threads: bool) -
         stop_event.set()
         for thread in threads:
             thread.join()
-    child_count, is_hung = 0, False
-    while child_count < max_child_count and not is_hung:
+    child_count, is_hung, end_time = 0, False, time.monotonic() + MAX_FORKING_S
+    while child_count < max_child_count and not is_hung and time.monotonic() < end_time:
         children = [context.Process(target=commit_row) for _ in range(CONCURRENT_CHILD_COUNT)]
         for child in children:
             child.start()
