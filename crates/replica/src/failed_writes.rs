@@ -132,7 +132,14 @@ impl ReplicaState {
         refused_ids: &[TransactionId],
     ) -> Result<Vec<FailedWrite>> {
         for &id in refused_ids {
-            if self.find_conflict_error(self.get_entry(id)?).is_none() {
+            let entry = self.get_entry(id)?;
+            if self.find_conflict_error(entry).is_none() {
+                if entry.get_error().is_some_and(|error| error.kind == ErrorKind::Blocked) {
+                    bail!(
+                        Conflict,
+                        "write {id} now belongs to the conflict of another write; list the conflicts again"
+                    );
+                }
                 bail!(InvalidArgument, "write {id} has no conflict");
             }
         }

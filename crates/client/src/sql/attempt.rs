@@ -193,8 +193,9 @@ impl Replica {
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
         entry.accesses = self.list_accesses(&script);
-        if let Err(error) = self.add_seen_expectations(&mut script, &entry.accesses, attempt) {
-            return self.find_earlier_success(attempt, digest, error);
+        match self.add_seen_expectations(&mut script, &entry.accesses, attempt) {
+            Ok(is_recorded) => entry.is_recorded |= is_recorded,
+            Err(error) => return self.find_earlier_success(attempt, digest, error),
         }
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
         if attempt.mode == WriteMode::Checked {
@@ -512,7 +513,7 @@ impl Replica {
         let script = recorded.map_or(script, Arc::new);
         let shown_rows = session.take_shown_rows(&script, &mut execution);
         // A failure to extend the view must not fail the write. The next read replays it.
-        let is_applied =
+        let mut is_applied =
             (!is_strict || script.based_on.is_some() || attempt.final_read_token.is_some())
                 && session.apply_changes(execution.changes.as_ref()).is_ok();
         let has_read_token = script.based_on.is_some();
@@ -524,8 +525,11 @@ impl Replica {
         if keeps_script {
             entry.add_shown_rows(&script, shown_rows);
             entry.accesses = session.list_accesses(&script);
-            self.check_against_seen_view(&script, &entry.accesses, session.get_view(), attempt)?;
-            entry.set_script(script);
+            let view = session.get_view();
+            let seen = self.check_against_seen_view(&script, &entry.accesses, view, attempt)?;
+            entry.is_recorded |= seen.is_some();
+            is_applied &= seen.is_none();
+            entry.set_script(seen.map_or(script, Arc::new));
         }
         let submission = Submission {
             base_lsn: Some(lsn),

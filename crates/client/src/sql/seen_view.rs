@@ -87,15 +87,17 @@ fn find_difference(seen: &Script, current: &Script) -> Option<Conflict> {
 
 impl Replica {
     /// Fails with `Conflict` if `script`, a recording on `view`, has other changes on the seen view.
+    /// For a supplied id, it returns the recording of the seen view instead. The servers then refuse the
+    /// write, so that a repetition gets that outcome too.
     pub(super) fn check_against_seen_view(
         &self,
         script: &Script,
         accesses: &ScriptAccesses,
         view: &View,
         attempt: &Attempt,
-    ) -> Result<()> {
+    ) -> Result<Option<Script>> {
         if !self.needs_seen_view(script, accesses, view.foreign_move_count, attempt) {
-            return Ok(());
+            return Ok(None);
         }
         let mut unrecorded = script.to_wire();
         unrecorded.user_version = None;
@@ -104,27 +106,36 @@ impl Replica {
             statement.expect.take_if(|expectation| expectation.error_code.is_none());
         }
         let seen = self.record_on_seen_view(unrecorded, RunMode::RecordChecked.into(), attempt)?;
-        match seen.and_then(|seen| find_difference(&seen, script)) {
+        let Some(seen) = seen else { return Ok(None) };
+        match find_difference(&seen, script) {
+            Some(_) if attempt.reference.is_supplied && seen.is_recorded() => {
+                let Script { statements, write_set, .. } = seen;
+                Ok(Some(Script { statements, write_set, ..script.clone() }))
+            }
             Some(conflict) => Err(self.report_unseen_commit(conflict.into(), attempt)),
-            None => Ok(()),
+            None => Ok(None),
         }
     }
 
-    /// Gives `script`, which cannot run on the replica's view, the expectations of the seen view. Its
-    /// recording verifies them.
+    /// Gives `script`, which cannot run on the replica's view, the expectations of the seen view.
+    /// Returns whether they are complete. Otherwise its recording verifies them.
     pub(super) fn add_seen_expectations(
         &self,
         script: &mut Script,
         accesses: &ScriptAccesses,
         attempt: &Attempt,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         if self.needs_seen_view(script, accesses, u64::MAX, attempt)
             && let options = attempt.get_run_options(self, script)
             && let Some(seen) = self.record_on_seen_view(script.clone(), options, attempt)?
         {
+            if seen.is_recorded() {
+                *script = Script { user_version: script.user_version, ..seen };
+                return Ok(true);
+            }
             (script.statements, script.rowids) = (seen.statements, seen.rowids);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// `foreign_move_count` is that of the write's view.
