@@ -2,6 +2,7 @@
 
 use lazypage_client::{Error, ErrorKind, TransactionId};
 use lazypage_core::Digest;
+use lazypage_core::script::ConflictKind;
 
 use super::{Connectivity, DeviceState, Phase, Submission};
 use crate::device::process::{Call, Reply};
@@ -74,6 +75,18 @@ impl DeviceState {
                     && matches!(call, Call::Run { .. }) =>
             {
                 self.record_refusal(position, false)
+            }
+            // The write has other changes on the snapshot of the last read, so nothing was stored.
+            Reply::Failed(error)
+                if self.mode == Mode::Checked
+                    && error.transaction_id.is_none()
+                    && error
+                        .conflict
+                        .as_ref()
+                        .is_some_and(|it| it.kind == ConflictKind::RowsChanged)
+                    && matches!(call, Call::Run { .. }) =>
+            {
+                self.record_refusal(position, true)
             }
             Reply::Failed(error) | Reply::SyncedAndRead(Err(error)) => {
                 self.handle_failure(position, &error)
