@@ -15,3 +15,12 @@ The later completion is probably the cost of K767: a write after a hidden sync f
 ## The question for one further machine
 
 The benchmark does not print its violations, and scale 0.02 shows none. Which two writes fail at scale 1, and why?
+
+**The answer.** One machine of 32 cores ran all 40,000 devices on databases of a quarter of the size, once for each build.
+
+| Build | Violations | Commit p99, ms |
+| --- | --- | --- |
+| 6621f9db | 7. Each was a `Conflict` from the device's check against its last read, which the simulator took for a failure | 1,494 |
+| With K945, and a simulator that repeats such a write | 0 | 1,440 |
+
+No write was lost or applied twice. The benchmark's own two violations were not seen, and it was not repeated.
