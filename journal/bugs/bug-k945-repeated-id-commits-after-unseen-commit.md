@@ -13,6 +13,7 @@ The device had cancelled that one without a recording, so `theirs` could not end
 
 **Rejected.** Cancelling the id with the recording of the current view. Its conflict would not list the row, and a resolution could then commit it.
 
-**Limit.** The error still comes from the device if the write fails on the seen view, or if that view's recording is incomplete.
+**Limit.** The error still comes from the device if the write fails on the seen view, if that view's recording is incomplete, or offline. A repetition of that id can then commit.
+Queueing the offline write too was built. The check then outlasted the listing of a refusal, and refused the next edit in `browser/browser_sync_of_closed_tab_reports_refusal`.
 
 **Test.** `writes/k945_repeated_id_commits_after_unseen_commit`.

@@ -87,7 +87,7 @@ fn find_difference(seen: &Script, current: &Script) -> Option<Conflict> {
 
 impl Replica {
     /// Fails with `Conflict` if `script`, a recording on `view`, has other changes on the seen view.
-    /// For a supplied id, it returns the recording of the seen view instead. The servers then refuse the
+    /// Online and for a supplied id, it returns the recording of the seen view instead. The servers then refuse the
     /// write, so that a repetition gets that outcome too.
     pub(super) fn check_against_seen_view(
         &self,
@@ -108,7 +108,7 @@ impl Replica {
         let seen = self.record_on_seen_view(unrecorded, RunMode::RecordChecked.into(), attempt)?;
         let Some(seen) = seen else { return Ok(None) };
         match find_difference(&seen, script) {
-            Some(_) if attempt.reference.is_supplied && seen.is_recorded() => {
+            Some(_) if attempt.reference.is_supplied && attempt.is_online && seen.is_recorded() => {
                 let Script { statements, write_set, .. } = seen;
                 Ok(Some(Script { statements, write_set, ..script.clone() }))
             }
