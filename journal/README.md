@@ -9,6 +9,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 | [`results/`](results) | Measurements, reviews, and the lists of promises that were checked |
 | [`results/full-size-0.4/`](results/full-size-0.4/full-size.md) | Where the time goes in the main job at full size, and the [work on the largest database](results/full-size-0.4/hot-volume.md), with scripts and patches |
 | [`results/full-size-0.5.md`](results/full-size-0.5.md) | The same after the changes to memory, admission, balancing and prefetches |
+| [`results/results-0.4.md`](results/results-0.4.md) | The figures of release 0.4.0, most of which were not measured again |
 | [`bugs/`](bugs) | One file for each bug, with its state in line 3, and leads that have no test |
 
 ## Writes and conflicts
@@ -159,6 +160,7 @@ was written. The [documentation](../docs/README.md) describes the product as it 
 ## Testing
 
 - [history-checker](decisions/history-checker.md): An independent checker verifies the clients' histories against the promises.
+- [checker-exemptions](decisions/checker-exemptions.md): What each checker accepts, and the near miss that must still fail.
 - [simulation](decisions/simulation.md): Real consensus, placement and shard code runs deterministically from a seed.
 - [write-path-simulation](decisions/write-path-simulation.md): The seeded simulation also runs real clients and nodes.
 - [operations-simulation](decisions/operations-simulation.md): It also runs the operator's procedures.

@@ -99,4 +99,4 @@ The target has 600 million commits and 150 million wakes a month. That is a mean
 | Flushed, compacted and checkpoint bytes | 18.2 KB per commit | At most 10.9 TB to the backup's region |
 | Bytes to devices | 49.8 KB per wake, with cold devices and continuous writers; 25 KB for a warm device | 7.5 TB |
 
-[Performance](../../docs/reference/performance.md#age-size-and-cost) has the prices. No run had 2 TB. This run's databases are 30 times smaller than the target's mean, so they have fewer b-tree levels.
+[Performance](../results/results-0.4.md#age-size-and-cost) has the prices. No run had 2 TB. This run's databases are 30 times smaller than the target's mean, so they have fewer b-tree levels.

@@ -95,7 +95,7 @@ The highest LSN of the page cache counts as seen. After a power loss the cache c
 
 ## Measurements
 
-[Performance](../../docs/reference/performance.md#backup-and-restore) has the figures and the command.
+[Performance](../results/results-0.4.md#backup-and-restore) has the figures and the command.
 
 **A wrong guess.** The first version copied 12 objects at a time, sized for objects of 16 MiB. But each small import makes objects of its own. At 63
 copies/s, 20,000 imports left the backup 283 s behind, and its newest point had 5,572 of the volumes. The limit now counts MiB: 192 in all, and 64 for one

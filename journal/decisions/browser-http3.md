@@ -1,6 +1,6 @@
 # A browser's wake over HTTP/3
 
-Issue 19 asks for a p99 of 2.5 s from a browser's wake to its first acknowledged write, on the bad link (300 ms round trip,
+The target is a p99 of 2.5 s from a browser's wake to its first acknowledged write, on the bad link (300 ms round trip,
 1 Mbit/s down, 256 kbit/s up, 2% loss). **It is met by a warm wake over HTTP/3, and missed by a device's first wakes.**
 
 ## Results

@@ -91,7 +91,7 @@ so that goal needs the same steps as the morning's.
 
 ## The whole morning at scale 1
 With these changes and those of the request path, commit `eb91112e` takes 1.67 to 2.24 ms per commit, and 0.3.0 takes 4.08 to 4.24
-([runs](../../docs/reference/performance.md#server-cpu-per-commit)). The medians' ratio is 0.51, and that of the worst pair 0.53, against a goal of 0.20.
+([runs](../results/results-0.4.md#server-cpu-per-commit)). The medians' ratio is 0.51, and that of the worst pair 0.53, against a goal of 0.20.
 The p99 is up to 1.43 s, against a goal of 1.3 s.
 
 The previous series had a ratio of 0.60, but its new build took 1.91 to 2.17 ms. So the ratio fell because 0.3.0 was slower on this VM.

@@ -3,7 +3,7 @@
 ## Release 0.4.0
 
 Four invocations of `benchmarks/peers/compare.py` with `--systems` and `--cases`, on 24 cores of a shared VM. lazypage had the code of `b893e608`, without
-link-time optimization. [Performance](../../docs/reference/performance.md#peers) has the table. Every wake is a row of
+link-time optimization. [Performance](results-0.4.md#peers) has the table. Every wake is a row of
 [peers-wake.csv](../../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../../benchmarks/results/peers-hot.csv).
 
 | Invocation | Load average |

@@ -1,6 +1,6 @@
 # Server CPU and memory during the work on 0.4.0
 
-[performance.md](../../docs/reference/performance.md#server-cpu-per-commit) has the release's figures and their method. Each series ran on another VM, so only its ratio is comparable.
+[results-0.4.md](results-0.4.md#server-cpu-per-commit) has the release's figures and their method. Each series ran on another VM, so only its ratio is comparable.
 
 ## Before huge pages
 | Three runs each of `morning.toml` | CPU per commit, ms | p99 from wake to commit, s | Wakes complete |
