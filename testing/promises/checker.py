@@ -517,6 +517,17 @@ class VolumeChecker:
     def is_own_value(self, value: str, event: Event) -> bool:
         return bool(self.device_names.get(value.partition(".")[0]) == event["device"])
 
+    def is_superseded(self, invocation: Event, resolution: Event, choice: Event) -> bool:
+        """Returns whether `mine` leaves the cell alone, as the device has assigned it again.
+
+        The conflict lists such a cell with `mine` equal to `theirs`.
+        """
+        return choice["chosen"] == choice["theirs"] and any(
+            (later["device"], later["job_cell"]) == (invocation["device"], choice["cell"])
+            and invocation["time"] < later["time"] < resolution["time"]
+            for later in self.invocations.values()
+        )
+
     def apply_job_write(self, invocation: Event, lsn: int) -> None:
         """Checks that the overwritten value was seen or shown, and notes the possible new ones."""
         operation_id, cell = invocation["operation_id"], invocation["job_cell"]
@@ -528,8 +539,11 @@ class VolumeChecker:
             choices = [choice for choice in resolution["cells"] if choice["cell"] == cell]
             for choice in choices:
                 seen_values.add(choice["theirs"])
-                new_values |= old_values if choice["choice"] == "theirs" else {choice["chosen"]}
-                seen_values |= old_values if choice["choice"] == "theirs" else set()
+                is_omitted = choice["choice"] == "theirs" or self.is_superseded(
+                    invocation, resolution, choice
+                )
+                new_values |= old_values if is_omitted else {choice["chosen"]}
+                seen_values |= old_values if is_omitted else set()
             if resolution["blocked"] or not choices:
                 new_values.add(operation_id)
         is_retried = any(

@@ -263,6 +263,13 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
         fields = {"element_count": len(elements), "last_elements": elements, "rows": rows}
         yield kind, mutate_event(own_read, **fields)
     yield "WrongResolution", mutate_event(final, jobs=[(0, "unknown", "unknown")])
+    # A superseded cell keeps the newest value, and only the device's own write supersedes.
+    superseded = find_event("resubmit", lambda event: event["cells"][0]["cell"] == [1, "owner"])
+    listed_value = superseded["cells"][0]["theirs"]
+    yield "WrongResolution", mutate_event(final, jobs=[(1, "initial", listed_value)])
+    newer = find_event("write_invoke", lambda event: event["row_name"] == "newer")
+    for fields in {"device": "d2"}, {"time": superseded["time"] + 1}, {"time": 0.0}:
+        yield "UnseenOverwrite", mutate_event(newer, **fields)
     yield "WrongRowid", mutate_event(final, parents=[(0, id_) for _, id_ in final["parents"]])
     unseen_events = [
         event | {"cells": [cell | {"theirs": "unknown"} for cell in event["cells"]]}

@@ -91,6 +91,25 @@ class HistoryBuilder:
             cells=[{"cell": cell, "theirs": their_id, "choice": "mine", "chosen": own_id}],
         )
 
+    def add_superseded_conflict(self) -> None:
+        """Keeps mine for a cell that the device has assigned again. Another edit commits first."""
+        sql, cell, base_lsn = "UPDATE job SET owner = '{}' WHERE id = 1", [1, "owner"], self.lsn
+        self.commit_write("job", sql, device_index=2, job_cell=cell)
+        invocation_time = self.events[-1]["time"] + 1
+        self.commit_write("job", sql, job_cell=cell, row_name="newer")
+        their_id = self.commit_write("job", sql, device_index=2, job_cell=cell)
+        self.add_event(
+            "resubmit",
+            operation=f"p1.{self.lsn + 1}",
+            action="resolve",
+            blocked=[],
+            lsn_range=[self.lsn, self.lsn],
+            cells=[{"cell": cell, "theirs": their_id, "choice": "mine", "chosen": their_id}],
+        )
+        self.commit_write("job", sql, device_index=2, job_cell=cell)
+        fields = {"job_cell": cell, "first_lsn": base_lsn, "time": invocation_time}
+        self.commit_write("job", "SELECT '{}'", **fields)
+
     def add_copies(self) -> None:
         """Adds a fork by time, a restored backup and the consumer's copy, all of the head."""
         content: Event = {"integrity": "ok", "tables": encode_tables(self.database)}
@@ -123,6 +142,7 @@ def build_reference_history() -> list[Event]:
         builder.commit_write("parent", parent_sql)
         builder.commit_write("document", "INSERT INTO document (body) VALUES ('{}')")
         builder.add_resolved_conflict()
+        builder.add_superseded_conflict()
         builder.add_copies()
         for _ in range(2):
             builder.commit_write("append", LIST_QUERY)
