@@ -1,10 +1,12 @@
 """Input: three machines run the earlier commit that `prepare` names, which has format version 4.
-Devices of that commit write and read all the time, under its history check. The machines are
-upgraded in turn, rolled back in turn, and upgraded again. Then the cluster version is raised.
+Devices of that commit write and read all the time, under its history check, and so do devices of
+the working tree. After the first machine's upgrade, one machine of each release is killed. The machines
+are upgraded in turn, rolled back in turn, and upgraded again. Then the cluster version is raised.
 A test hook gives the later servers one more version, so that there is always one to raise.
 Expected: each machine becomes ready, the history has no violation, and no write stays unresolved.
-A replica of the earlier commit uploads a write that it had queued before the upgrade. After the
-raise, the earlier server refuses to start.
+Commits continue beside a killed machine, and replicas of both releases share a volume. A replica of
+the earlier commit uploads a write that it had queued before the upgrade. After the raise, the earlier
+server refuses to start.
 """
 
 import json
@@ -23,12 +25,13 @@ from support import (
     wait_until,
 )
 from support.deployment import get_release_directory
-from support.zones import ZonedDeployment
+from support.zones import Writers, ZonedDeployment
 
 EARLIER_DIRECTORY = get_release_directory().with_name("earlier-commit")
 EARLIER_EXECUTABLE = EARLIER_DIRECTORY / "lazypage"
 # Each release thus reads layers and checkpoints that the other has written.
 TUNING = '[tuning]\nflush_interval = "500ms"\ncheckpoint_interval = "1s"'
+WRITER_VOLUMES = ["volume0", "volume1", "volume2"]
 
 deployment = ZonedDeployment(shard_count=3, tables=TUNING, executable=EARLIER_EXECUTABLE)
 assert deployment.start_machines("--bootstrap", timeout=90)
@@ -84,6 +87,7 @@ def restart_machines(executable: Path, step: str) -> None:
         for arguments in ((*writer, "INSERT INTO job VALUES ('online')"), ("gc", "jobs")):
             result = run_earlier_client(*arguments)
             assert not result.returncode, describe_exit(result)
+        get_json(*later_writer, "INSERT INTO job VALUES ('later')")
 
 
 def check_partial_upgrade() -> None:
@@ -102,9 +106,23 @@ def check_partial_upgrade() -> None:
     check_result("finish-upgrade is refused midway", result.returncode == 1, describe_exit(result))
 
 
+def check_killed_machine(machine_id: int, executable: Path) -> None:
+    """Kills `machine_id`, and restarts it with `executable` once the other two have committed."""
+    deployment.kill_machines(machine_id)
+    has_commits = writers.wait_for_commits()
+    check_result(f"commits continue without machine {machine_id}", has_commits, writers.row_counts)
+    select_executable(executable)
+    deployment.start_machine(machine_id)
+    is_ready = deployment.wait_until_ready(timeout=60) and deployment.wait_for_stores()
+    check_result(f"machine {machine_id} is ready after its crash", is_ready, "")
+
+
 sleeper = ("sql", "jobs", "--json", "--replica", deployment.create_path())
 writer = ("sql", "jobs", "--replica", deployment.create_path())
+later_writer = ("sql", "jobs", "--mode=checked", "--replica", deployment.create_path())
 for setup_arguments in (
+    *(("volume", "create", volume) for volume in WRITER_VOLUMES),
+    *(("sql", volume, "--remote", "CREATE TABLE job(id)") for volume in WRITER_VOLUMES),
     ("volume", "create", "jobs"),
     (*sleeper, "CREATE TABLE job(name)"),
     (*sleeper, "--offline", "INSERT INTO job VALUES ('queued')"),
@@ -115,7 +133,10 @@ earlier_version = get_json("cluster", "status")["cluster_version"]
 
 load = start_call(run_loads)
 assert load_started.wait(timeout=120)
+writers = Writers(deployment, WRITER_VOLUMES)
 check_partial_upgrade()
+check_killed_machine(2, EARLIER_EXECUTABLE)
+check_killed_machine(1, EXECUTABLE)
 restart_machines(EXECUTABLE, "upgrade")
 restart_machines(EARLIER_EXECUTABLE, "rollback")
 restart_machines(EXECUTABLE, "second upgrade")
@@ -125,11 +146,16 @@ version = get_json("cluster", "finish-upgrade")["cluster_version"]
 check_result("finish-upgrade raises it", version > earlier_version, version)
 restart_machines(EXECUTABLE, "restart at the new cluster version")
 upgrade_finished.set()
-load.result(timeout=200)
+writers.stop_writing()
+differences = writers.list_differences()
+check_result("each write of the later devices commits once", not differences, differences)
+_, load_error = load.result(timeout=200)
+assert load_error is None, load_error
 
 result = run_earlier_client(*sleeper, "SELECT name, count(*) FROM job GROUP BY name")
 rows = describe_exit(result) if result.returncode else json.loads(result.stdout)["rows"]
-check_result("the earlier replica syncs", rows == [["online", 12], ["queued", 1]], rows)
+expected_rows = [["later", 12], ["online", 12], ["queued", 1]]
+check_result("the earlier replica syncs", rows == expected_rows, rows)
 
 deployment.stop_machines(1)
 select_executable(EARLIER_EXECUTABLE)

@@ -1,13 +1,17 @@
-"""Input: a cluster of each of the releases 0.1.0 to 0.3.0 has layers, a named snapshot, a lease, a
+"""Input: a cluster of each of the releases 0.1.0 to 0.4.0 has layers, a named snapshot, a lease, a
 revoked device and a minimum user version. All its processes and three writing devices are killed
 under load. The servers are upgraded, an old device tries to sync, and the devices are upgraded.
-The cluster then collects garbage, loses its nodes' disks and is rebuilt.
+The cluster then collects garbage, loses its nodes' disks and is rebuilt. Then the backups that the
+earlier release has made are opened: an export, a copy of the stores, and since 0.4.0 a backup target.
 Expected: every acknowledged or queued write commits once, and all other state is kept (B1, B2, F2,
 F3, F4, O13).
 """
 
+import contextlib
 import json
 import os
+import shutil
+import sqlite3
 import subprocess
 import sys
 from pathlib import Path
@@ -58,6 +62,28 @@ TUNING = """[tuning]
     memory_cache_bytes = 50_000_000"""
 QUEUED_NAMES = {f"{mode}-{size}" for mode in ("checked", "script") for size in (10, 5000, 900_000)}
 NAMES_SQL = "SELECT name FROM event ORDER BY name"
+# These have no `backup` command, and their devices cannot sync with later servers.
+LEGACY_RELEASES = ("0.1.0", "0.2.0", "0.3.0")
+
+
+def dump_database(path: Path) -> list[str]:
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        return list(connection.iterdump())
+
+
+def check_recovered_volume(
+    label: str, deployment: Deployment, named_lsn: int, old_export: Path, expected_names: set[str]
+) -> None:
+    """Compares snapshot `named_lsn` with `old_export`, and requires `expected_names` in the head."""
+    path = deployment.create_path()
+    get_json("export", "jobs", path, f"--snapshot={named_lsn}")
+    is_equal = path.read_bytes() == old_export.read_bytes()
+    check_result(f"{label} has the named snapshot", is_equal, named_lsn)
+    rows = deployment.run_sql("jobs", "PRAGMA integrity_check")
+    check_result(f"{label} has valid pages", rows == [["ok"]], rows)
+    missing_names = expected_names - {name for (name,) in deployment.run_sql("jobs", NAMES_SQL)}
+    check_result(f"{label} has the acknowledged rows", not missing_names, missing_names)
 
 
 def check_upgrade(release: str) -> None:
@@ -87,7 +113,11 @@ def check_upgrade(release: str) -> None:
         named_lsn = run_old_command("snapshot", "create", "jobs", "named")["lsn"]
         old_export = deployment.create_path()
         run_old_command("export", "jobs", str(old_export), f"--snapshot={named_lsn}")
+        saved_names = {line.split()[0] for line in log_path.read_text().splitlines()}
         run_old_command("gc", "jobs")
+        backup_url = f"file://{deployment.create_path()}"
+        if release not in LEGACY_RELEASES:
+            run_old_command("backup", "run", "--once", f"--target={backup_url}")
         target_count = log_path.read_text().count("\n") + 300
         assert wait_until(lambda: log_path.read_text().count("\n") >= target_count, 30)
         deployment.kill_machines()
@@ -95,11 +125,17 @@ def check_upgrade(release: str) -> None:
         for writer in writers:
             writer.kill()
             writer.wait()
+    store_directories = list((deployment.directory / "data").glob("store*"))
+    copy_directory = deployment.create_path()
+    for directory in store_directories:
+        shutil.copytree(directory, copy_directory / directory.name)
     deployment.upgrade_servers()
 
     command = [old_executable, "sync", "jobs", "--json", f"--replica={sleeper_directory}"]
-    output = subprocess.run([*command, "--timeout=5s"], capture_output=True, text=True).stdout
-    check_result(f"{release}: an old device is refused", "UnsupportedVersion" in output, output)
+    # Later devices keep syncing, as `rolling_upgrade_and_rollback_under_load` checks.
+    if release in LEGACY_RELEASES:
+        output = subprocess.run([*command, "--timeout=5s"], capture_output=True, text=True).stdout
+        check_result(f"{release}: an old device is refused", "UnsupportedVersion" in output, output)
     get_json("gc", "jobs")
     client, new_export = lazypage.Client(), deployment.create_path()
     _, error = capture_error(client.export_file, "jobs", new_export, snapshot=1)
@@ -138,10 +174,35 @@ def check_upgrade(release: str) -> None:
         get_json("volume", "info", "jobs")["minimum_user_version"],
     )
     check_result(f"{release}: the settings are kept", settings == (["stolen"], 3), settings)
+
+    get_json("import", old_export, "imported")
+    get_json("export", "imported", new_export)
+    is_equal = dump_database(new_export) == dump_database(old_export)
+    check_result(f"{release}: an export is imported whole", is_equal, named_lsn)
+
     deployment.kill_machines()
+    deployment.move_node_directories()
+    for directory in store_directories:
+        shutil.rmtree(directory)
+        (copy_directory / directory.name).rename(directory)
+    assert deployment.start_machines("--bootstrap")
+    flags = ["--revoked-device=stolen"] if release == "0.1.0" else []
+    get_json("cluster", "rebuild", "--old-cluster-is-stopped", *flags)
+    expected_state = (named_lsn, old_export, saved_names)
+    check_recovered_volume(f"{release}: a copy of the stores", deployment, *expected_state)
+    deployment.kill_machines()
+
+    if release not in LEGACY_RELEASES:
+        deployment = Deployment(shard_count=4, tables=TUNING)
+        assert deployment.start_machines("--bootstrap")
+        flags = [f"--source={backup_url}", "--old-cluster-is-stopped", "--verify"]
+        get_json("backup", "restore", *flags)
+        check_recovered_volume(f"{release}: the backup", deployment, *expected_state)
+        deployment.kill_machines()
 
 
 check_upgrade("0.1.0")
 check_upgrade("0.2.0")
 check_upgrade("0.3.0")
+check_upgrade("0.4.0")
 exit_with_status()
