@@ -137,6 +137,8 @@ fn write_fixture() {
     for process in cluster.list_processes() {
         copy_directory(&process.data_dir, &fixture.join(process.name));
     }
+    // This file only reserves 8 MiB of disk space, and a starting node creates it.
+    fs::remove_file(fixture.join("node1/log/reserve")).unwrap();
     copy_directory(&cli.get_path("replica"), &fixture.join("replica"));
     copy_directory(&backup_directory, &fixture.join("backup"));
     fs::write(fixture.join("read-token"), read_token.as_str().unwrap()).unwrap();
