@@ -13,3 +13,6 @@ Status: fixed
 **Rejected.** `OutcomeUnknown` if they are lost: JavaScript supplies every id, so each write after the repair of a damaged volume would need a force.
 
 **Test.** `storage/replacement_needs_deleted_volume`.
+
+That case once ended with an error whose output was not kept. It passed 16 runs at 8 on one core, and 10 with random pauses of the servers.
+A change of leader between its warm-up and its outage does cause an error, since the new leader has no pages. The case therefore waits for the default leader, and turns load balancing off.

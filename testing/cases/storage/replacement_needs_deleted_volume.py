@@ -9,7 +9,7 @@ import time
 import uuid
 
 import lazypage
-from support import capture_error, check_result, exit_with_status, get_json
+from support import capture_error, check_result, exit_with_status, get_json, wait_until
 from support.deployment import Deployment
 from support.manual_cluster import list_objects, start_s3_endpoint
 
@@ -18,7 +18,7 @@ PIN_SECONDS = 4
 
 def run_scenario(name: str, is_purged: bool, is_outage: bool) -> None:
     s3_mock = start_s3_endpoint()
-    tuning = "[tuning]\ndisk_cache_bytes = 0\n"
+    tuning = "[tuning]\ndisk_cache_bytes = 0\nplacement.balance_load = false\n"
     cluster = Deployment(s3_mock=s3_mock, tables=tuning)
     assert cluster.start_machines("--bootstrap")
     client = lazypage.Client(timeout=15)
@@ -38,7 +38,8 @@ def run_scenario(name: str, is_purged: bool, is_outage: bool) -> None:
     assert cluster.start_machines()
     replica = lazypage.Client(timeout=15).open_replica("jobs", cluster.create_path())
     replica.sync()
-    # The leadership returns to its default node meanwhile, which then needs the pages too.
+    # Only the leader of the next write caches its pages, so the default node must have the shard by then.
+    assert wait_until(lambda: get_json("volume", "info", "jobs")["leader"] == "node1", 60)
     time.sleep(PIN_SECONDS)
     replica.execute("INSERT INTO job VALUES ('warm')", mode="script")
     time.sleep(PIN_SECONDS)
