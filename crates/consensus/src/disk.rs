@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::space_reserve::SpaceReserve;
 use crate::sync_record::{SyncRecord, SyncRecordFile};
@@ -37,6 +38,12 @@ pub trait Disk: Send + Sync + 'static {
         None
     }
 
+    /// Keeps `byte_count` bytes of the disk for `segment`, which does not exist yet. It first frees the
+    /// space of an earlier call whose segment has not been created. Returns false if the disk lacks the space.
+    async fn allocate_segment(&self, _segment: u64, _byte_count: u64) -> bool {
+        true
+    }
+
     /// Deletes a segment. The deletion need not be durable before the next segment is created.
     async fn delete_segment(&self, segment: u64) -> io::Result<()>;
 
@@ -60,6 +67,9 @@ const PADDING_BYTES: usize = 512 << 10;
 /// Longer appends would write most bytes twice, for few saved commits.
 const MAX_PADDED_APPEND_BYTES: usize = 64 << 10;
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// An empty file with allocated space. It becomes a segment only at the first append, since replay
+/// permits a torn tail or padding only in the last segment.
+const ALLOCATION_FILE_NAME: &str = "allocation";
 
 struct OpenSegment {
     number: u64,
@@ -81,6 +91,8 @@ struct Directory {
     space: Mutex<Option<DiskSpace>>,
     reserve: Option<Mutex<SpaceReserve>>,
     has_appended: AtomicBool,
+    /// The segment that [`ALLOCATION_FILE_NAME`] is for.
+    allocated_segment: Mutex<Option<u64>>,
 }
 
 impl FileDisk {
@@ -100,6 +112,7 @@ impl FileDisk {
             tracing::warn!(%error, "cannot keep a sync record, so each restart needs all voters");
         });
         let (open_segment, sync_record) = (Mutex::new(None), sync_record.ok());
+        _ = fs::remove_file(path.join(ALLOCATION_FILE_NAME));
         let space = Mutex::new(DiskSpace::read_from(&handle));
         let (reserve, has_appended) =
             (SpaceReserve::open(&path).ok().map(Mutex::new), false.into());
@@ -111,6 +124,7 @@ impl FileDisk {
             space,
             reserve,
             has_appended,
+            allocated_segment: Mutex::new(None),
         })))
     }
 
@@ -135,6 +149,32 @@ impl Directory {
         self.path.join(format!("{segment:012}.wal"))
     }
 
+    /// Returns false if the disk is full. Without support for allocation, it returns true.
+    fn allocate_segment(&self, segment: u64, byte_count: u64) -> bool {
+        let path = self.path.join(ALLOCATION_FILE_NAME);
+        let allocate_file = || -> io::Result<()> {
+            Ok(fallocate(File::create(&path)?, FallocateFlags::KEEP_SIZE, 0, byte_count)?)
+        };
+        let result = (byte_count > 0).then(allocate_file);
+        let is_allocated = matches!(result, Some(Ok(())));
+        *self.allocated_segment.lock() = is_allocated.then_some(segment);
+        if !is_allocated {
+            _ = fs::remove_file(&path);
+        }
+        !matches!(result, Some(Err(error)) if is_disk_full(&error))
+    }
+
+    /// Opens `segment` for writing. If it is new, it gets the space that was allocated for it.
+    fn open_segment_file(&self, segment: u64) -> io::Result<File> {
+        let path = self.get_segment_path(segment);
+        let mut allocated_segment = self.allocated_segment.lock();
+        if *allocated_segment == Some(segment) {
+            fs::rename(self.path.join(ALLOCATION_FILE_NAME), &path)?;
+            *allocated_segment = None;
+        }
+        File::options().create(true).truncate(false).write(true).open(path)
+    }
+
     /// Returns false if the disk is full. The call can then be repeated.
     fn append_and_sync(&self, segment: u64, data: &[u8]) -> io::Result<bool> {
         let mut open_segment = self.open_segment.lock();
@@ -147,9 +187,7 @@ impl Directory {
         let open = match &mut *open_segment {
             Some(open) => open,
             empty => {
-                let mut options = File::options();
-                options.create(true).truncate(false).write(true);
-                let create_file = || options.open(self.get_segment_path(segment));
+                let create_file = || self.open_segment_file(segment);
                 let Some(file) = self.run_with_reserve(0, is_start, create_file)? else {
                     return Ok(false);
                 };
@@ -261,6 +299,11 @@ impl Disk for FileDisk {
 
     fn get_space(&self) -> Option<DiskSpace> {
         *self.0.space.lock()
+    }
+
+    async fn allocate_segment(&self, segment: u64, byte_count: u64) -> bool {
+        let allocate = move |it: &Directory| Ok(it.allocate_segment(segment, byte_count));
+        self.run_blocking(allocate).await.unwrap_or(false)
     }
 
     async fn delete_segment(&self, segment: u64) -> io::Result<()> {

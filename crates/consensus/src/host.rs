@@ -138,6 +138,12 @@ impl Host {
         *self.0.shared.inbox.health.lock()
     }
 
+    /// Sets how many bytes each group has yet to write to a store. From the next fsync, they count
+    /// towards [`crate::DiskPressure::Low`], also after a snapshot has replaced their entries.
+    pub fn set_unflushed_bytes(&self, byte_counts: &[(GroupId, u64)]) {
+        self.0.shared.wal.set_unflushed_bytes(byte_counts);
+    }
+
     /// Sets whether the machine is short of CPU. If so, commands wait up to 64 ms for their entry
     /// instead of 16 ms, which lowers their cost.
     pub fn set_busy(&self, is_busy: bool) {

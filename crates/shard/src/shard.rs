@@ -195,6 +195,11 @@ impl Shard {
         *self.cpu_time.lock() += duration;
     }
 
+    /// Returns the size of the tails.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.lock_state().get_unflushed_bytes()
+    }
+
     /// Returns the sum of the durations passed to [`Self::add_cpu_time`].
     pub fn get_cpu_time(&self) -> Duration {
         *self.cpu_time.lock()

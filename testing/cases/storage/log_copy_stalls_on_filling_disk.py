@@ -4,7 +4,7 @@ entries. Another program fills the disks. It takes the last 12 MiB after the log
 to a new segment, and before it writes them. A slow fsync of the directory (LD_PRELOAD) makes that order certain;
 without it, 4 of 9 nodes met it. Needs `cc`.
 Expected (operations.md, "Full disks"): writes are refused, and reads and a purge still work.
-Fault: the optional copy exceeds `log/reserve`, is never given up, and blocks every later frame. With the argument
+Fault: the optional copy exceeds `log/reserve`, is queued without its space, and blocks every later frame. With the argument
 `control`, the last 12 MiB are taken after the copy.
 """
 

@@ -8,6 +8,8 @@
 //!   only for its live entries.
 //! - A segment with dropped entries is deleted after a few [`ERASURE_INTERVAL`]s, even in an idle log.
 //!   On a nearly full disk, it stays while it has live entries that are too large to copy.
+//! - A queued frame cannot be withdrawn, so on a nearly full disk a copy of live entries is queued only
+//!   after its space has been allocated. Small copies rely on the disk's reserve.
 //! - Opening copies the live state to a new segment, which drops a torn tail and makes durable
 //!   whatever a crashed process left in the page cache. If the disk lacks the space for that copy,
 //!   opening rewrites the last frame in place, and keeps the segments.
@@ -38,6 +40,9 @@ const MIN_RECLAIMED_DIVISOR: u64 = 32;
 const ERASURE_INTERVAL: Duration = Duration::from_secs(20);
 /// Such a segment takes a copy of each group with at most this many bytes, as an idle one has.
 const MAX_IDLE_GROUP_BYTES: usize = 16 << 10;
+/// A copy of at most this many bytes needs no allocation. A longer one is allocated with half of this
+/// as a margin, for the hard state and the records that join its frame.
+const MAX_UNALLOCATED_COPY_BYTES: u64 = 64 << 10;
 
 /// How far the log is durable. Writes are numbered from 1.
 #[derive(Default)]
@@ -65,6 +70,13 @@ struct Frame {
     obsolete_segments: Vec<u64>,
 }
 
+/// An early start of a segment, which frees space on a nearly full disk.
+struct RotationPlan {
+    segment: u64,
+    copied_groups: Vec<GroupId>,
+    copied_bytes: u64,
+}
+
 struct State {
     node_id: NodeId,
     cluster_id: Option<[u8; 16]>,
@@ -83,6 +95,10 @@ struct State {
     segment_sizes: BTreeMap<u64, u64>,
     /// The size of the current segment's first frame, without the copied entries.
     hard_state_bytes: u64,
+    /// The sum of the last [`Wal::set_unflushed_bytes`].
+    unflushed_bytes: u64,
+    /// The part of that which exceeded the groups' entries then, because snapshots hold it.
+    unlogged_bytes: u64,
     /// The pressure after the last fsync, with the frames that were queued then.
     disk_pressure: DiskPressure,
     /// Bounded by the groups' limits on pending proposals and unanswered append requests.
@@ -123,7 +139,11 @@ impl State {
     }
 
     /// Selects the groups whose entries move to the next segment, so that old segments can go.
+    /// On a nearly full disk, only [`Self::plan_early_rotation`] does that.
     fn select_groups_to_copy(&self) -> Vec<GroupId> {
+        if self.disk_pressure != DiskPressure::None {
+            return Vec::new();
+        }
         let live_bytes: usize = self.groups.values().map(GroupLog::get_entry_bytes).sum();
         let allowed_segment_count = 4 + 3 * live_bytes as u64 / self.segment_bytes;
         let mut candidates: Vec<_> = (self.groups.iter())
@@ -161,19 +181,30 @@ impl State {
         (freed_bytes, copied_bytes as u64 + self.hard_state_bytes)
     }
 
-    /// Records the disk's `space`. If it is nearly full, starts a segment early to delete purged entries.
+    fn count_queued_bytes(&self) -> u64 {
+        self.queue.iter().map(|frame| frame.data.len() as u64).sum()
+    }
+
+    /// Records the pressure that follows from the disk's `space`.
     fn handle_space(&mut self, space: DiskSpace) {
-        let queued_bytes = self.queue.iter().map(|frame| frame.data.len() as u64).sum();
+        let queued_bytes = self.count_queued_bytes();
         let live_bytes: usize = self.groups.values().map(GroupLog::get_entry_bytes).sum();
         // A store on this disk must hold a copy of the live entries before the log can drop them.
-        let flushed_pressure = space.compute_pressure(queued_bytes + live_bytes as u64);
+        // `unlogged_bytes` omits the entries that were dropped since its report.
+        let flush_bytes = (live_bytes as u64 + self.unlogged_bytes).max(self.unflushed_bytes);
+        let flushed_pressure = space.compute_pressure(queued_bytes + flush_bytes);
         self.disk_pressure =
             space.compute_pressure(queued_bytes).max(flushed_pressure.min(DiskPressure::Low));
-        if self.disk_pressure == DiskPressure::None {
-            return;
+    }
+
+    /// Returns a plan if the disk's `space` is short, and a new segment would delete enough purged entries.
+    fn plan_early_rotation(&self, space: DiskSpace) -> Option<RotationPlan> {
+        // A queued first frame may own the disk's only allocation.
+        if self.disk_pressure == DiskPressure::None || self.queue.iter().any(|it| it.offset == 0) {
+            return None;
         }
-        let budget_bytes =
-            self.segment_bytes.min(space.available_bytes.saturating_sub(queued_bytes)) / 2;
+        let available_bytes = space.available_bytes.saturating_sub(self.count_queued_bytes());
+        let budget_bytes = self.segment_bytes.min(available_bytes) / 2;
         let mut sizes = Vec::from_iter(
             self.groups.iter().map(|(group_id, log)| (log.get_entry_bytes() as u64, *group_id)),
         );
@@ -186,9 +217,24 @@ impl State {
             }
         }
         let (freed_bytes, written_bytes) = self.estimate_rotation_bytes(&copied_groups);
-        if freed_bytes > 2 * written_bytes + self.segment_bytes / MIN_RECLAIMED_DIVISOR {
-            self.start_segment(&copied_groups);
+        (freed_bytes > 2 * written_bytes + self.segment_bytes / MIN_RECLAIMED_DIVISOR)
+            .then_some(RotationPlan { segment: self.segment + 1, copied_groups, copied_bytes })
+    }
+
+    /// Returns false if the segment of `plan` has started, or its copy now exceeds `allocated_bytes`.
+    fn try_start_planned_segment(&mut self, plan: &RotationPlan, allocated_bytes: u64) -> bool {
+        let written_bytes = self.estimate_rotation_bytes(&plan.copied_groups).1;
+        let is_valid = plan.segment == self.segment + 1
+            && written_bytes - self.hard_state_bytes <= allocated_bytes;
+        if is_valid {
+            self.start_segment(&plan.copied_groups);
         }
+        is_valid
+    }
+
+    fn finish_disk_operation(&mut self) {
+        let start_time = self.write_start_time.take();
+        self.statistics.sync_time += start_time.map(|time| time.elapsed()).unwrap_or_default();
     }
 
     /// Starts a segment if that is due for the deletion of dropped entries. The entries of a busy
@@ -200,10 +246,7 @@ impl State {
         {
             return;
         }
-        let mut copied_groups = match self.disk_pressure {
-            DiskPressure::None => self.select_groups_to_copy(),
-            _ => Vec::new(),
-        };
+        let mut copied_groups = self.select_groups_to_copy();
         let idle_groups =
             self.groups.iter().filter(|it| it.1.get_entry_bytes() <= MAX_IDLE_GROUP_BYTES);
         copied_groups.extend(idle_groups.map(|(group_id, _)| *group_id));
@@ -295,6 +338,8 @@ impl Wal {
             last_garbage_segment: Some(last_segment),
             segment_sizes,
             hard_state_bytes: 0,
+            unflushed_bytes: 0,
+            unlogged_bytes: 0,
             disk_pressure: DiskPressure::None,
             queue: VecDeque::new(),
             written_sequence: 0,
@@ -378,6 +423,17 @@ impl Wal {
         self.state.lock().write_start_time.map(|time| time.elapsed()).unwrap_or_default()
     }
 
+    /// See [`crate::Host::set_unflushed_bytes`].
+    pub fn set_unflushed_bytes(&self, byte_counts: &[(GroupId, u64)]) {
+        let state = &mut *self.state.lock();
+        let count_unlogged_bytes = |(group_id, byte_count): &(GroupId, u64)| {
+            let entry_bytes = state.groups.get(group_id).map_or(0, GroupLog::get_entry_bytes);
+            byte_count.saturating_sub(entry_bytes as u64)
+        };
+        state.unlogged_bytes = byte_counts.iter().map(count_unlogged_bytes).sum();
+        state.unflushed_bytes = byte_counts.iter().map(|(_, byte_count)| byte_count).sum();
+    }
+
     pub fn get_disk_pressure(&self) -> DiskPressure {
         self.state.lock().disk_pressure
     }
@@ -418,13 +474,17 @@ impl Wal {
         Some(frame)
     }
 
-    fn record_sync(&self, sequence: u64) {
+    /// Returns an early rotation that is due, and needs an allocation.
+    fn record_sync(&self, sequence: u64) -> Option<RotationPlan> {
         let mut state = self.state.lock();
-        let start_time = state.write_start_time.take();
-        state.statistics.sync_time += start_time.map(|time| time.elapsed()).unwrap_or_default();
+        state.finish_disk_operation();
         state.statistics.sync_count += 1;
-        if let Some(space) = self.disk.get_space() {
+        let mut plan = self.disk.get_space().and_then(|space| {
             state.handle_space(space);
+            state.plan_early_rotation(space)
+        });
+        if let Some(plan) = plan.take_if(|it| it.copied_bytes <= MAX_UNALLOCATED_COPY_BYTES) {
+            state.start_segment(&plan.copied_groups);
         }
         state.erase_dropped_entries();
         drop(state);
@@ -432,6 +492,19 @@ impl Wal {
             assert!(state.synced_sequence <= sequence, "frames become durable in order");
             state.synced_sequence = sequence;
         });
+        plan
+    }
+
+    /// Allocates the space of `plan`, and starts its segment. If another program has taken that space,
+    /// or the log has outgrown the plan meanwhile, the next fsync plans again.
+    async fn run_early_rotation(&self, plan: RotationPlan) {
+        let byte_count = plan.copied_bytes + MAX_UNALLOCATED_COPY_BYTES / 2;
+        self.state.lock().write_start_time = Some(Instant::now());
+        let is_allocated = self.disk.allocate_segment(plan.segment, byte_count).await;
+        if !(is_allocated && self.state.lock().try_start_planned_segment(&plan, byte_count)) {
+            self.disk.allocate_segment(plan.segment, 0).await;
+        }
+        self.state.lock().finish_disk_operation();
     }
 
     pub fn get_statistics(&self) -> SyncStatistics {
@@ -451,7 +524,7 @@ impl Wal {
             if let Err(error) = write_frame(&*self.disk, &mut frame, &mut sync_record).await {
                 return self.close(&error);
             }
-            self.record_sync(frame.sequence);
+            let plan = self.record_sync(frame.sequence);
             for segment in frame.obsolete_segments {
                 // Unlinking a large file is slow, and must not delay the next fsync.
                 let disk = self.disk.clone();
@@ -460,6 +533,9 @@ impl Wal {
                         tracing::warn!(segment, %error, "cannot delete a log segment");
                     }
                 });
+            }
+            if let Some(plan) = plan {
+                self.run_early_rotation(plan).await;
             }
         }
     }

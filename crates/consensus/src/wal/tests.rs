@@ -196,6 +196,28 @@ async fn live_entries_count_twice_towards_low_space() {
     }
 }
 
+#[tokio::test]
+async fn unflushed_bytes_count_once_whether_entries_or_a_snapshot_hold_them() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(Some(80_000));
+    let wal = Arc::new(Wal::open(1, disk.open_handle(), 200_000).await.unwrap());
+    let writer = wal.clone();
+    tokio::spawn(async move { writer.run_writer().await });
+    wal.write_records(0, [build_append(0, 20_000)]);
+    // About 60,000 bytes are free, and the limit is 10,000.
+    for (byte_counts, expected) in [
+        ([(0, 45_000), (1, 0)], DiskPressure::None),
+        ([(0, 55_000), (1, 0)], DiskPressure::Low),
+        ([(0, 0), (1, 35_000)], DiskPressure::Low),
+        ([(0, 0), (1, 0)], DiskPressure::None),
+    ] {
+        wal.set_unflushed_bytes(&byte_counts);
+        wal.request_sync();
+        wal.flush().await.unwrap();
+        assert_eq!(wal.get_disk_pressure(), expected, "{byte_counts:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn dropped_entries_leave_the_disk_of_an_idle_log() {
     // The entry of the other group is copied at once, or keeps the segment for a while.
@@ -320,4 +342,28 @@ async fn files_survive_reopening_and_are_locked() {
     for disk in [disk, Arc::new(FileDisk::open(copy).unwrap())] {
         assert_eq!(Some(&read_content(&*open_wal(disk).await)), history.last());
     }
+}
+
+#[tokio::test]
+async fn allocation_is_no_segment_and_adds_no_bytes_to_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let count_files = || std::fs::read_dir(directory.path()).unwrap().count();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    let initial_count = count_files();
+    assert!(disk.allocate_segment(2, 1 << 20).await);
+    assert!(disk.list_segments().await.unwrap().is_empty());
+    for segment in [1, 2, 3] {
+        disk.append_and_sync(segment, vec![segment as u8; 10]).await.unwrap();
+    }
+    for segment in [1, 2] {
+        assert_eq!(disk.read_segment(segment).await.unwrap(), [segment as u8; 10]);
+    }
+    assert_eq!(count_files(), initial_count + 3);
+
+    assert!(disk.allocate_segment(4, 1 << 20).await && disk.allocate_segment(4, 0).await);
+    assert_eq!(count_files(), initial_count + 3);
+    assert!(disk.allocate_segment(4, 1 << 20).await);
+    drop(disk);
+    FileDisk::open(directory.path()).unwrap();
+    assert_eq!(count_files(), initial_count + 3);
 }

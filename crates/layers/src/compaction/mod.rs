@@ -31,6 +31,8 @@ pub struct CompactionTask<K> {
     /// `Low`, unless the plan is forced or the volume exceeds `max_layer_count`. A run uploads with
     /// the highest priority of its tasks.
     pub priority: UploadPriority,
+    /// The task was selected only to reduce the number of layers, so it may free no space.
+    pub is_tier_merge: bool,
     action: TaskAction,
 }
 

@@ -53,6 +53,8 @@ pub struct CompactionPolicy {
     pub purge_watermark: Option<ObjectId>,
     /// Selects no merge, and empties only the few sparsest objects. Such a plan frees more than it writes.
     pub is_space_short: bool,
+    /// Selects only the merges that drop garbage.
+    pub skips_tier_merges: bool,
 }
 
 impl Default for CompactionPolicy {
@@ -72,6 +74,7 @@ impl Default for CompactionPolicy {
             max_plan_bytes: 256 << 20,
             purge_watermark: None,
             is_space_short: false,
+            skips_tier_merges: false,
         }
     }
 }
@@ -118,8 +121,11 @@ pub fn plan_compaction_during<K: Clone>(
                     .or_else(|| select_settled_merge(mergeable_layers, &volume.retention, policy))
             })
             .flatten();
-        let merge = garbage_merge.or_else(|| select_tier_merge(mergeable_layers, policy));
-        let action = match merge.filter(|_| !policy.is_space_short) {
+        let has_garbage_merge = garbage_merge.is_some();
+        let merge = (garbage_merge.or_else(|| select_tier_merge(mergeable_layers, policy)))
+            .filter(|_| !policy.is_space_short);
+        let is_tier_merge = merge.is_some() && !has_garbage_merge;
+        let action = match merge {
             Some(range) => Some(TaskAction::Merge {
                 layers: mergeable_layers[range].to_vec(),
                 retention: volume.retention.clone(),
@@ -129,7 +135,7 @@ pub fn plan_compaction_during<K: Clone>(
         if let Some(action) = action {
             let is_urgent = policy.force || layers.len() > policy.max_layer_count;
             let priority = if is_urgent { UploadPriority::Normal } else { UploadPriority::Low };
-            let task = CompactionTask { key: volume.key.clone(), priority, action };
+            let task = CompactionTask { key: volume.key.clone(), priority, is_tier_merge, action };
             candidates.push((position, layers.len(), task));
         }
     }
@@ -296,7 +302,9 @@ fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Rang
     /// A merge holds up to 1 MiB of each input.
     const MAX_MERGE_WIDTH: usize = 64;
     let min_width = policy.min_merge_width.max(2);
-    if layers.len() < min_width.min(policy.target_layer_count).min(policy.max_layer_count) {
+    if policy.skips_tier_merges
+        || layers.len() < min_width.min(policy.target_layer_count).min(policy.max_layer_count)
+    {
         return None;
     }
     let growth_factor = (min_width as u64 * 2).div_ceil(3);

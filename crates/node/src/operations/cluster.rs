@@ -38,6 +38,7 @@ const HOT_VOLUME_COUNT: usize = 10;
 /// Compaction is throttled after an interval in which the processors were this busy.
 const BUSY_UTILIZATION: f64 = 0.7;
 const LOAD_INTERVAL: Duration = Duration::from_millis(250);
+const UNFLUSHED_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves `operation`, which is that of `request`, on the contacted node.
 pub async fn run_cluster_operation(
@@ -134,6 +135,7 @@ pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
         follow_revocations(node),
         backup::load_restore_source(node),
         throttle_compaction(node),
+        report_unflushed_bytes(node),
         crate::names::run_name_repair(node),
         lazypage_shard::run_cache_pruning(&node.layer_store, || node.topology.list_shards())
     );
@@ -148,6 +150,18 @@ async fn throttle_compaction(node: &Node) {
         let utilization =
             busy_time.saturating_sub(start_busy_time).div_duration_f64(time - start_time);
         node.layer_store.set_node_busy(utilization >= BUSY_UTILIZATION);
+    }
+}
+
+/// Lets the log keep disk space for the flush of the tails that checkpoints hold.
+async fn report_unflushed_bytes(node: &Node) {
+    loop {
+        let shards = node.topology.list_shards();
+        let byte_counts = Vec::from_iter(
+            shards.into_iter().map(|it| (it.get_group().get_group_id(), it.get_unflushed_bytes())),
+        );
+        node.topology.local.host.set_unflushed_bytes(&byte_counts);
+        tokio::time::sleep(UNFLUSHED_REPORT_INTERVAL).await;
     }
 }
 

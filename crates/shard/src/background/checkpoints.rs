@@ -119,6 +119,10 @@ impl Shard {
         self.check_second_voter()?;
         if flushes {
             self.flush_intact_tails().await?;
+            // The writes during that flush would take their space twice: in the checkpoint, and in a layer.
+            if self.group.get_disk_pressure() != DiskPressure::None {
+                self.flush_intact_tails().await?;
+            }
         }
         let watermark = self.names.get_watermark(generation.current, term);
         self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;

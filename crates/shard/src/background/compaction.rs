@@ -117,7 +117,7 @@ impl Shard {
                 || release_tracker.is_due(release_delay, delay * 2, now))
                 && !self.config.compaction_pause_file.as_ref().is_some_and(|file| file.exists())
             {
-                let was_space_short = self.is_space_short();
+                let was_space_short = self.is_space_short() || self.should_skip_tier_merges();
                 let result = self.run_plan(&policy, Some(&mut long_tasks)).await;
                 // The merges that a shortage of space has postponed stay due.
                 if self.finish_step("compaction", result).await == Some(false) && !was_space_short {
@@ -148,6 +148,7 @@ impl Shard {
         let policy = &CompactionPolicy {
             purge_watermark,
             is_space_short: self.is_space_short(),
+            skips_tier_merges: self.should_skip_tier_merges(),
             ..policy.clone()
         };
         state.failed_tasks.lock().retain(|_, (_, retry_time)| *retry_time > Instant::now());
@@ -236,6 +237,7 @@ impl Shard {
         let names = self.reserve_names().await?;
         let mut unfinished: BTreeMap<_, _> =
             tasks.iter().map(|task| (task.key, task.get_last_lsn())).collect();
+        let has_tier_merge = tasks.iter().any(|task| task.is_tier_merge);
         let result = self.layer_store.run_compaction(tasks, &names).await;
         if !matches!(result, Err(LayerError::Storage(_))) {
             result.iter().flatten().for_each(|(volume_id, _)| _ = unfinished.remove(volume_id));
@@ -248,14 +250,15 @@ impl Shard {
         let compacted_bytes = names.count_new_bytes(outputs.flat_map(|layer| layer.iter_extents()));
         let result = match result {
             Ok(replacements) => {
-                self.secure_flush(names.term, compacted_bytes).await.and(Ok(replacements))
+                (self.admit_compaction(&names, compacted_bytes, has_tier_merge).await)
+                    .map(|is_admitted| is_admitted.then_some(replacements))
             }
             Err(error) => Err(error.into()),
         };
         if let Err(error) = &result {
             self.abandon_compaction(&names, error).await;
         }
-        let replacements = result?;
+        let Some(replacements) = result? else { return Ok(()) };
         let operations = (replacements.into_iter()).map(|(volume_id, replacement)| {
             (volume_id, VolumeOperation::Compact(replacement.into()))
         });

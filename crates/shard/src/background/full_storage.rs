@@ -1,7 +1,8 @@
 //! Keeps full object storage from blocking the flush and the checkpoint that would free space.
 //!
 //! Garbage is swept only after a checkpoint, and a checkpoint needs a flush. So the objects of a step
-//! that has found no space are deleted at once, and a compaction leaves the last space to the flush
+//! that has found no space are deleted at once, and a compaction leaves the last space to the flush.
+//! A tier merge frees nothing, so it also leaves the space that the relocations after a purge need
 //! (`journal/bugs/bug-k721-full-disk-keeps-log-after-purge.md`).
 
 use std::{collections::BTreeMap, time::Duration};
@@ -19,6 +20,8 @@ use crate::{Shard, command::Operation, naming::NameReservation};
 const NO_SPACE_MESSAGE: &str = "No space left on device";
 /// For this long after a compaction has found no space, compactions only free objects.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(60);
+/// For this long after a tier merge was discarded, none is planned.
+const TIER_MERGE_DELAY: Duration = Duration::from_secs(60);
 /// A smaller compaction does not change the disk pressure noticeably.
 const MIN_MEASURED_BYTES: u64 = 1 << 20;
 /// Further abandoned objects are left to the sweep.
@@ -31,6 +34,8 @@ pub(super) struct FullStorageState {
     abandoned_objects: Mutex<BTreeMap<ObjectId, Instant>>,
     /// When a compaction last found no space.
     shortage_time: Mutex<Option<Instant>>,
+    /// When a tier merge was last discarded.
+    discard_time: Mutex<Option<Instant>>,
 }
 
 fn is_out_of_space(error: &Error) -> bool {
@@ -43,16 +48,34 @@ impl Shard {
         shortage_time.is_some_and(|time| time.elapsed() < SHORTAGE_DURATION)
     }
 
-    /// Fails unless the tails can still be flushed, now that a compaction has stored `output_bytes`.
-    /// Its inputs stay until the next checkpoint.
-    pub(super) async fn secure_flush(&self, term: u64, output_bytes: u64) -> Result<()> {
-        if output_bytes >= MIN_MEASURED_BYTES && self.lock_state().get_unflushed_bytes() > 0 {
+    pub(super) fn should_skip_tier_merges(&self) -> bool {
+        let discard_time = *self.background.full_storage.discard_time.lock();
+        self.group.get_disk_pressure() != DiskPressure::None
+            || discard_time.is_some_and(|time| time.elapsed() < TIER_MERGE_DELAY)
+    }
+
+    /// Decides on a compaction that has stored `output_bytes` under `names`. Its inputs stay until the
+    /// next checkpoint, and longer if other volumes share their objects. On nearly full disks, it
+    /// deletes the output of a tier merge and returns false, and fails unless the tails can still be flushed.
+    pub(super) async fn admit_compaction(
+        &self,
+        names: &NameReservation,
+        output_bytes: u64,
+        has_tier_merge: bool,
+    ) -> Result<bool> {
+        let is_measured = output_bytes >= MIN_MEASURED_BYTES;
+        if is_measured && (has_tier_merge || self.lock_state().get_unflushed_bytes() > 0) {
             // Each voter measures its free space after an fsync.
-            self.propose_in_term(term, Operation::Tick).await?;
+            self.propose_in_term(names.term, Operation::Tick).await?;
         }
         match self.group.get_disk_pressure() {
-            DiskPressure::None => Ok(()),
-            _ => self.flush_intact_tails().await,
+            DiskPressure::None => Ok(true),
+            _ if is_measured && has_tier_merge => {
+                *self.background.full_storage.discard_time.lock() = Some(Instant::now());
+                self.delete_abandoned_objects(names).await;
+                Ok(false)
+            }
+            _ => self.flush_intact_tails().await.and(Ok(true)),
         }
     }
 
@@ -67,9 +90,12 @@ impl Shard {
     /// Deletes the objects of `names` if their step has failed for lack of space. No command that
     /// refers to them may have been proposed.
     pub(super) async fn abandon_objects(&self, names: &NameReservation, error: &Error) {
-        if !is_out_of_space(error) {
-            return;
+        if is_out_of_space(error) {
+            self.delete_abandoned_objects(names).await;
         }
+    }
+
+    async fn delete_abandoned_objects(&self, names: &NameReservation) {
         let (abandoned, start_time) =
             (&self.background.full_storage.abandoned_objects, Instant::now());
         let object_ids = {

@@ -66,6 +66,36 @@ async fn a_failed_checkpoint_does_not_postpone_that_of_the_next_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_tier_merge_that_leaves_the_disks_nearly_full_is_discarded_and_runs_later() {
+    let mut cluster = TestShard::start(ShardConfig { flush_bytes: 1, ..Default::default() }).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    // The merge after the eighth flush stores 2 MiB.
+    let page_count = (256 << 10) / PAGE_BYTES as u32;
+    for end in (1..=8).map(|index| index * page_count) {
+        sleep_seconds(1).await;
+        model.commit_pages(&shard, end, end - page_count..end).await;
+    }
+    while shard.get_statistics().layer_count < 8 {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    // The voters measure this space at their next fsync, which follows the merge's output.
+    let disks = [1, 2, 3].map(|node_id| cluster.cluster.get_disk(node_id).clone());
+    for disk in &disks {
+        let used_bytes: usize = disk.get_image().values().map(Vec::len).sum();
+        disk.set_capacity(Some(used_bytes as u64 * 11 / 10));
+    }
+    sleep_seconds(2).await;
+    assert_eq!(cluster.store.list_objects("layers").await.len(), 8);
+    disks.iter().for_each(|disk| disk.set_capacity(Some(1 << 30)));
+    sleep_seconds(20).await;
+    assert_eq!(shard.get_statistics().layer_count, 8);
+    sleep_seconds(60).await;
+    assert!(shard.get_statistics().layer_count < 8);
+    model.verify_snapshot(&cluster.restart_all_nodes().await, 8).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_that_finds_no_space_leaves_it_to_the_flush_and_runs_later() {
     let mut cluster = TestShard::start(ShardConfig { flush_bytes: 1, ..Default::default() }).await;
     let shard = cluster.wait_for_leader().await;
