@@ -33,12 +33,13 @@ A saturated node may delay its own probe, so it counts as failed only after 10 s
 The same holds for an outage within a minute of the previous one ([K938](../bugs/bug-k938-shared-storage-failures-move-leaders.md)).
 Leaders offer nothing to a failed node, the load balancer omits it, and a busy shard waits 4 to 14 s after its recovery.
 
+Followers store nothing, so a leader whose puts alone fail [asks them for a probe](../bugs/bug-k856-leader-with-denied-puts.md).
+With `lazypage store`, a node that reaches stores in only one failure domain counts as failed too.
+
 **A wrong guess.** A leader first failed after a stall of 0.5 s. With fsyncs of up to 3 s on all three disks, a follower that had finished early looked healthy,
 and `slow_disks_cause_no_election` failed.
 
 ## Not covered
-- A failed put alone, as with credentials that only read ([K856](../bugs/bug-k856-leader-with-denied-puts.md)). Followers store nothing, so a leader cannot tell whether they would succeed.
-  With `lazypage store`, a node that reaches stores in only one failure domain does count as failed.
 - A blocked device port. Devices then reach the shard through the other nodes.
 - A firewall that keeps established connections, until the connection of the Raft messages ends.
 - A follower of 0.4.0 reports no health, and is no target.

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
 use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
@@ -69,6 +70,13 @@ impl ShardHost for LocalShards {
         let by_shard = self.shards.read().iter().map(|(id, it)| (*id, it.get_cpu_time())).collect();
         let withheld_time = processor_time::read_withheld_time();
         RequestCpuTimes { by_shard, withheld_time, processor_count: *PROCESSOR_COUNT }
+    }
+
+    fn probe_put(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async {
+            let Some(ownership) = &self.config.ownership else { return false };
+            ownership.probe_put().await.is_ok()
+        })
     }
 }
 

@@ -119,6 +119,7 @@ impl Controller {
             Operation::GetReplicaStatus(_)
             | Operation::ListReplicas
             | Operation::HastenDemotion
+            | Operation::ProbePut
             | Operation::DeclareNodesLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
                 let status = match change {

@@ -72,6 +72,8 @@ pub(crate) enum Operation {
     Update(Update),
     /// Like `ListReplicas`, after shortening the receiver's demotion timeout for a moment.
     HastenDemotion,
+    /// Asks the receiver to store an object. It answers `Done` if it could. Needs cluster version 5.
+    ProbePut,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

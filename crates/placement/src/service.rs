@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use lazypage_consensus::{
     BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Health, Host, Membership, Network,
     NodeId,
@@ -31,6 +31,10 @@ const STOP_DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// A node whose log has stalled for this long sends no report, and so counts as not running.
 const MAX_ANSWERING_STALL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// From this cluster version, all nodes answer [`Operation::ProbePut`].
+const PUT_PROBE_CLUSTER_VERSION: u32 = 5;
+/// The timeout of that request. A node whose put takes longer should not replace a leader.
+const PUT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The owner of the node's shard replicas.
 pub trait ShardHost: Send + Sync + 'static {
@@ -51,6 +55,11 @@ pub trait ShardHost: Send + Sync + 'static {
     /// Returns the CPU time of each shard's requests. A shard without any never moves for load.
     fn read_request_cpu_times(&self) -> RequestCpuTimes {
         RequestCpuTimes::default()
+    }
+
+    /// Returns whether object storage accepts a put from this node now.
+    fn probe_put(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
     }
 }
 
@@ -198,6 +207,17 @@ impl Placement {
         leaders.max().map(|(_, leader)| leader)
     }
 
+    /// Returns whether object storage accepts a put from any of `node_ids` now.
+    pub async fn probe_remote_puts(&self, node_ids: BTreeSet<NodeId>) -> bool {
+        if !self.0.agent.directory.has_cluster_version(PUT_PROBE_CLUSTER_VERSION) {
+            return false;
+        }
+        let calls = (node_ids.into_iter()).map(|target| {
+            timeout(PUT_PROBE_TIMEOUT, self.0.call_node(target, Operation::ProbePut))
+        });
+        join_all(calls).await.iter().any(|outcome| matches!(outcome, Ok(Some(Outcome::Done))))
+    }
+
     /// Returns the state of each replica on this node. It needs no other node.
     pub fn list_local_replicas(&self) -> BTreeMap<GroupId, ReplicaReport> {
         self.0.agent.build_reports()
@@ -280,6 +300,12 @@ impl Service {
                 match self.agent.host.get_stall_duration() < MAX_ANSWERING_STALL {
                     true => Outcome::Replicas(statuses.collect()),
                     false => Outcome::Failed(Error::Unavailable("its log has stalled".into())),
+                }
+            }
+            (Operation::ProbePut, _) => {
+                match timeout(PUT_PROBE_TIMEOUT, self.agent.shard_host.probe_put()).await {
+                    Ok(true) => Outcome::Done,
+                    _ => Outcome::Failed(Error::Unavailable("its put has failed".into())),
                 }
             }
             (_, Some(controller)) => controller.handle_request(request).await,

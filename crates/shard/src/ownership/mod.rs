@@ -49,6 +49,8 @@ use crate::{
 
 const RECORD_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "owner record";
+/// The object of [`Ownership::probe_put`]. All nodes store the same content.
+const PUT_PROBE_PATH: &str = "owners/put-probe";
 /// How often each node reads the owner and answers challenges.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// How often each node checks that object storage answers. It is well below the time for which a
@@ -260,6 +262,18 @@ impl Ownership {
             *self.0.late_answer_time.lock() = Some(Instant::now());
         }
         false
+    }
+
+    /// Fails unless object storage is this cluster's, and accepts a put from this node. The put is
+    /// conditional, so only the first one stores an object; S3 checks the permission before the condition.
+    pub async fn probe_put(&self) -> Result<()> {
+        self.check_fence()?;
+        if !self.has_found_claim() {
+            bail!(Unavailable, "this node has not found its cluster's claim");
+        }
+        let (path, content) = (PUT_PROBE_PATH.into(), vec![RECORD_VERSION].into());
+        let put = create_object(&*self.0.store, &path, content, UploadPriority::Normal);
+        put.await.map_err(convert_storage_error)
     }
 
     /// Returns whether object storage is slow, but has recently answered a probe.

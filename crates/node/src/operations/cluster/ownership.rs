@@ -1,6 +1,7 @@
 //! Connects the cluster's metadata to the ownership of its object storage.
 
 mod health;
+mod put_faults;
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 

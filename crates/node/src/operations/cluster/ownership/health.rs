@@ -1,13 +1,15 @@
 //! Tells the consensus host whether this node could serve as a leader.
 //!
-//! Only faults that a follower notices too count here, since a leader compares its health with theirs.
+//! A leader compares its health with that of its followers. So a fault counts here only if a follower
+//! would notice it too, or has been shown not to share it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lazypage_consensus::Health;
 use tokio::time::{Instant, sleep};
 
-use super::{Location, get_ownership};
+use super::{Location, get_ownership, put_faults::run_put_monitor};
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,9 +48,14 @@ impl OutageHistory {
 }
 
 /// `outage_duration` is for how long object storage has been unreachable, if it is.
-fn compute_health(has_keys: bool, outage_duration: Option<Duration>, is_tolerated: bool) -> Health {
+/// `is_usable` is false if the node cannot load its token keys, or only its own puts fail.
+fn compute_health(
+    is_usable: bool,
+    outage_duration: Option<Duration>,
+    is_tolerated: bool,
+) -> Health {
     match outage_duration {
-        _ if !has_keys => Health::Failed,
+        _ if !is_usable => Health::Failed,
         None => Health::Healthy,
         Some(duration) if is_tolerated && duration < TOLERATED_OUTAGE_TIMEOUT => Health::Degraded,
         Some(_) => Health::Failed,
@@ -57,13 +64,22 @@ fn compute_health(has_keys: bool, outage_duration: Option<Duration>, is_tolerate
 
 /// Runs until it is dropped.
 pub async fn run_health_monitor(node: &Node, location: &Location) {
+    let has_put_fault = AtomicBool::new(false);
+    tokio::join!(
+        biased;
+        run_report_loop(node, location, &has_put_fault),
+        run_put_monitor(node, &has_put_fault)
+    );
+}
+
+async fn run_report_loop(node: &Node, location: &Location, has_put_fault: &AtomicBool) {
     let mut outages = OutageHistory::default();
     loop {
         let reaches_storage = get_ownership(node).get_probe_delay() < MAX_PROBE_DELAY
             && location.reaches_enough_stores();
         outages.record_sample(reaches_storage, Instant::now());
         node.topology.local.host.set_health(compute_health(
-            !node.token_verifier.has_failed_reload(),
+            !node.token_verifier.has_failed_reload() && !has_put_fault.load(Relaxed),
             outages.start_time.map(|time| time.elapsed()),
             node.admission.is_saturated() || outages.is_recurring(),
         ));
