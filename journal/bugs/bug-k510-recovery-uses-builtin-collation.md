@@ -20,10 +20,18 @@ application. An offline COMMIT fails if the program of its script uses it, and a
 | Compare the index pages of the script's run with those of the COMMIT | They can be equal on the device's data and differ on the server's. It covers no read |
 | Refuse each write to a table that declares the collation | An UPDATE of another column is safe |
 
-**Limit.** A replacement that agrees with the built-in collation on all samples is not noticed. The samples cover case folding in Latin, Greek and
-Cyrillic, accents, normal forms, locales, white space, punctuation and numbers.
+**Second fix.** `lazypage_submit`, `lazypage_queue`, `lazypage_run_transaction` and `lazypage_query` ran their scripts with the built-in collation. They now make the same check, and fail
+if their program uses a replaced one. The expected results are computed without the replica, so a call without a replacement needs no page.
+
+One more sample identifies the built-in NOCASE by a quirk: it ignores the text after a NUL. Any replacement that compares whole texts differs there, whichever letters it folds.
+That sample comes last, because Python's `locale.strcoll` raises an exception for a NUL.
+
+**Limit.** A replacement that agrees with the built-in collation on all samples is not noticed: one of RTRIM or BINARY, or one of NOCASE that also stops at a NUL.
+No finite set of samples can close that. A collation is an arbitrary function, and SQLite's interface gives an extension neither its address nor a notice of an earlier replacement.
+Invalid UTF-8 would identify the built-in RTRIM and BINARY, but a host cannot pass it to a callback that takes strings.
 
 **Cost.** A one-row COMMIT takes 4% more instructions (3.44 million instead of 3.29, in the development profile). Each of NOCASE and RTRIM that the
 schema names adds 420,000, or 13%. All 23 pairs for BINARY cost that in every COMMIT, so it has only 6.
 
-**Tests.** `extension/resolution_ignores_overridden_collation`, and three tests in `test_recovery_semantics.py`.
+**Tests.** `extension/resolution_ignores_overridden_collation`, and five tests in `test_recovery_semantics.py`.
+`extension/k510_replacement_agrees_on_samples` is expected to fail.

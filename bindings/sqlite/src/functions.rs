@@ -19,7 +19,7 @@ use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
 use crate::host_connection::HostConnection;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean};
-use crate::row_changes::Renumbering;
+use crate::row_changes::{Renumbering, ReplacedCollations};
 use crate::unreported::is_nested;
 use crate::update_hook::install_hook;
 
@@ -83,6 +83,7 @@ impl Call {
         let connection = find_open_file(self.name_address)?.1;
         // SAFETY: SQLite is inside a function of this connection.
         unsafe { connection.check_unsupported_settings(is_write) }?;
+        ReplacedCollations::check_script(self.connection, replica, script)?;
         find_unknown_counters(replica.get_settings()).check_script(script)
     }
 

@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import json
+import operator
 import random
 import sqlite3
+import string
 import unicodedata
 from collections.abc import Callable
 from typing import Any
@@ -150,6 +153,31 @@ class RecoverySemanticsTest(OfflineTest):
         self.overtake_commits(connection, "INSERT INTO other VALUES (1)")
         self.assertEqual(self.recover_commits(connection), [])
         self.assertEqual(self.volume.run_sql("SELECT sum(total) FROM customer")["rows"], [[5]])
+
+    def test_replacement_of_nocase_for_one_other_letter_is_noticed(self) -> None:
+        connection = self.open_volume(CUSTOMER_SQL.format("NOCASE"))
+        for letter in "ԱŞĞÑѢ":
+            letters = string.ascii_uppercase + letter
+            sort_key = operator.methodcaller("translate", str.maketrans(letters, letters.lower()))
+            connection.create_collation("NOCASE", create_collation(sort_key))
+            with self.subTest(letter=letter), self.assertRaises(sqlite3.Error):
+                connection.execute("UPDATE customer SET name = ? WHERE id = 2", (letter,))
+
+    def test_script_fails_only_if_it_needs_a_replaced_collation(self) -> None:
+        for name in ["NOCASE", "RTRIM", "BINARY"]:
+            connection = self.open_volume(CUSTOMER_SQL.format(name))
+            call_function(connection, "queue", "UPDATE customer SET name = 'ann' WHERE id = 1")
+            for sort_key, function in itertools.product(SORT_KEYS, ["submit", "queue", "query"]):
+                connection.create_collation(name, create_collation(sort_key))
+                sql = "UPDATE customer SET name = 'Öberg' WHERE id = 2"
+                if function == "query":
+                    sql = "SELECT id FROM customer WHERE name = 'Öberg'"
+                with self.assertRaisesRegex(sqlite3.Error, f"own collation {name}"):
+                    call_function(connection, function, sql)
+            statement = {"sql": "UPDATE customer SET total = :total WHERE id = 2"}
+            script = {"statements": [statement], "parameters": {"total": 5}}
+            call_function(connection, "queue", json.dumps(script))
+            self.assertEqual(len(call_function(connection, "outbox")), 2)
 
     def test_read_with_a_replaced_collation_is_listed(self) -> None:
         for table in ["customer", "customer NOT INDEXED"]:

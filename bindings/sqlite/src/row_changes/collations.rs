@@ -2,7 +2,7 @@
 //! replaced.
 //!
 //! SQLite does not report such a replacement. So the connection compares some texts, and its results
-//! must be those of the replica's SQLite.
+//! must be those of the built-in collations.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -33,25 +33,41 @@ const BINARY_PAIR_COUNT: usize = 6;
 
 const BUILTIN_NAMES: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
 
-/// For each of [`BUILTIN_NAMES`]: a query that compares the samples.
+/// Returns whether the built-in collation `name` orders `left` before `right`, which have no NUL.
+fn is_builtin_less(name: &str, left: &str, right: &str) -> bool {
+    match name {
+        "NOCASE" => left.to_ascii_lowercase() < right.to_ascii_lowercase(),
+        "RTRIM" => left.trim_end_matches(' ') < right.trim_end_matches(' '),
+        _ => left < right,
+    }
+}
+
+/// For each of [`BUILTIN_NAMES`]: a query that returns 1 if it orders the samples like the built-in one.
 static SAMPLE_QUERIES: LazyLock<[String; 3]> = LazyLock::new(|| {
     BUILTIN_NAMES.map(|name| {
         let pairs =
             if name == "BINARY" { &SAMPLE_PAIRS[..BINARY_PAIR_COUNT] } else { SAMPLE_PAIRS };
-        let terms = pairs.iter().map(|(a, b)| format!("('{a}'<'{b}'COLLATE {name})"));
-        format!("SELECT {}", Vec::from_iter(terms).join("||"))
+        let terms = pairs.iter().map(|(a, b)| {
+            let operator = if is_builtin_less(name, a, b) { ">=" } else { "<" };
+            format!("WHEN'{a}'{operator}'{b}'COLLATE {name} THEN 0 ")
+        });
+        // The built-in NOCASE ignores the text after a NUL, unlike a replacement that uses the lengths.
+        // This comes last, since a replacement that calls `strcoll` can fail on it.
+        let last_term =
+            if name == "NOCASE" { "char(97,0,98)=char(97,0,99)COLLATE NOCASE" } else { "1" };
+        format!("SELECT CASE {}ELSE {last_term} END", String::from_iter(terms))
     })
 });
 
-/// For each of them: the result of its query, and whether the schema may use it.
-static EXPECTATIONS_SQL: LazyLock<String> = LazyLock::new(|| {
-    let queries = BUILTIN_NAMES.iter().zip(&*SAMPLE_QUERIES).map(|(name, sql)| {
+/// For each of them: whether the schema may use it.
+static SCHEMA_USES_SQL: LazyLock<String> = LazyLock::new(|| {
+    let queries = BUILTIN_NAMES.map(|name| {
         format!(
-            "{sql}, '{name}' = 'BINARY' OR \
+            "SELECT '{name}' = 'BINARY' OR \
              EXISTS (SELECT 1 FROM sqlite_schema WHERE instr(upper(sql), '{name}'))"
         )
     });
-    Vec::from_iter(queries).join(" UNION ALL ")
+    queries.join(" UNION ALL ")
 });
 
 /// The built-in collations that a connection has replaced, and that its transaction can have used.
@@ -63,17 +79,35 @@ impl ReplacedCollations {
         replica: &Replica,
         log: &TransactionLog,
     ) -> Result<Self> {
-        let expectations = replica.query_catalog(&EXPECTATIONS_SQL, &[])?;
+        let uses = replica.query_catalog(&SCHEMA_USES_SQL, &[])?;
         let is_named = log.statements.iter().any(|it| has_keyword(&it.text.sql, &["collate"]));
+        Self::compare_samples(connection, |index| is_named || uses[index][0] == Value::Integer(1))
+    }
+
+    /// Checks each of [`BUILTIN_NAMES`] for whose index `may_be_used` returns true.
+    fn compare_samples(
+        connection: HostConnection,
+        may_be_used: impl Fn(usize) -> bool,
+    ) -> Result<Self> {
         let mut names = Vec::new();
-        for ((name, sql), row) in BUILTIN_NAMES.into_iter().zip(&*SAMPLE_QUERIES).zip(expectations)
-        {
-            let may_be_used = is_named || row[1] == Value::Integer(1);
-            if may_be_used && row[0] != connection.query_text(sql)?.into() {
+        for (index, name) in BUILTIN_NAMES.into_iter().enumerate() {
+            if may_be_used(index) && connection.query_text(&SAMPLE_QUERIES[index])? != "1" {
                 names.push(name);
             }
         }
         Ok(Self(names))
+    }
+
+    /// Fails if `script` uses a collation that `connection` has replaced. Without a replacement it does
+    /// not read `replica`, which may lack its schema.
+    pub fn check_script(
+        connection: HostConnection,
+        replica: &Replica,
+        script: &Script,
+    ) -> Result<()> {
+        let Script { statements, parameters, settings, .. } = script;
+        let collations = Self::compare_samples(connection, |_| true)?;
+        collations.check_programs(replica, statements.iter(), parameters, *settings)
     }
 
     fn check_name(&self, name: &str) -> Result<()> {
@@ -90,15 +124,28 @@ impl ReplacedCollations {
         statements: impl Iterator<Item = &'a Statement> + Clone,
         settings: Settings,
     ) -> Result<()> {
+        self.check_programs(replica, statements, &[], settings)
+    }
+
+    /// Like [`Self::check_statements`], for a script with `script_parameters`.
+    fn check_programs<'a>(
+        &self,
+        replica: &Replica,
+        statements: impl Iterator<Item = &'a Statement> + Clone,
+        script_parameters: &[(String, Value)],
+        settings: Settings,
+    ) -> Result<()> {
         if self.0.is_empty() {
             return Ok(());
         }
         let names = statements.clone().flat_map(|statement| &statement.bind);
-        let parameters = Vec::from_iter(names.map(|name| (name.clone(), Value::Null)));
+        let mut parameters = script_parameters.to_vec();
+        parameters.extend(names.map(|name| (name.clone(), Value::Null)));
         let mut known_texts = BTreeSet::new();
         for statement in statements.filter(|it| known_texts.insert(&it.sql)) {
             let explanation = Statement {
                 parameters: statement.parameters.clone(),
+                named_parameters: statement.named_parameters.clone(),
                 ..Statement::new(format!("EXPLAIN {}", statement.sql))
             };
             let (statements, parameters) = (vec![explanation], parameters.clone());
