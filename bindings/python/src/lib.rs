@@ -35,7 +35,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use lazypage_client::{ClientConfig, ConnectionSettings, FileStore, ReplicaOptions};
+use lazypage_client::{
+    ClientConfig, ConnectionSettings, FileStore, ReplicaOptions, admin::ImportKind,
+};
 use lazypage_core::{PageSize, error};
 use pyo3::prelude::*;
 
@@ -156,8 +158,18 @@ impl Client {
         run_blocking(py, || self.0.get_admin().delete_volume(volume).map(drop))
     }
 
-    fn import_file(&self, py: Python<'_>, path: PathBuf, volume: &str) -> PyResult<u64> {
-        run_blocking(py, || Ok(self.0.get_admin().import_file(&path, volume, |_| {})?.id.lsn))
+    #[pyo3(signature = (path, volume, *, is_new=false))]
+    fn import_file(
+        &self,
+        py: Python<'_>,
+        path: PathBuf,
+        volume: &str,
+        is_new: bool,
+    ) -> PyResult<u64> {
+        let kind = if is_new { ImportKind::New } else { ImportKind::Undeclared };
+        run_blocking(py, || {
+            Ok(self.0.get_admin().import_file_resumably(&path, volume, None, kind, |_| {})?.id.lsn)
+        })
     }
 
     #[staticmethod]

@@ -26,6 +26,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
+use lazypage_client::admin::ImportKind;
 
 use crate::{
     context::{GlobalArguments, ReplicaArguments},
@@ -49,6 +50,9 @@ pub enum Command {
         /// The file is an export of this volume in another cluster, whose devices move to this one
         #[arg(long = "restore")]
         is_restore: bool,
+        /// The file is a new database, so the writes that devices have already queued for it commit
+        #[arg(long = "new", conflicts_with = "is_restore")]
+        is_new: bool,
     },
     /// Write a volume as a plain SQLite file
     Export {
@@ -123,8 +127,9 @@ pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report>
         Command::Replica(command) => replica::run_replica_command(global, command),
         Command::Cluster(command) => cluster::run_cluster_command(global, command),
         Command::Backup(command) => backup::run_backup_command(global, command),
-        Command::Import { file, volume, is_restore } => {
-            transfer::run_import_command(&global.connect_admin()?, &file, &volume, is_restore)
+        Command::Import { file, volume, is_restore, is_new } => {
+            let kind = if is_new { ImportKind::New } else { is_restore.into() };
+            transfer::run_import_command(&global.connect_admin()?, &file, &volume, kind)
         }
         Command::Export { volume, file, snapshot } => {
             let admin = global.connect_admin()?;

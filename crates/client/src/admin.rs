@@ -27,6 +27,7 @@ use futures::{
     executor::{block_on, block_on_stream},
     future::{Either, select},
 };
+pub use import::ImportKind;
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, SnapshotId, TransactionId, error,
     transport::{CallOptions, Transport},

@@ -10,7 +10,7 @@ mod repair;
 use calls::{NameReply, call_shard};
 pub use calls::{NameRequest, serve_name_request};
 use lazypage_core::{
-    Result, VolumeId, bail,
+    Result, TransactionId, VolumeId, bail,
     wire::{DeletedVolume, Operation, Request, VolumeAdminOperation, VolumeRef},
 };
 use lazypage_shard::{Delegation, NameClaim, Shard};
@@ -114,6 +114,29 @@ pub async fn list_deleted_volumes(
         }
     }
     Ok(volumes)
+}
+
+/// Returns the Unix time of the earliest commit of the write `id` on a deleted volume that had `name`, and
+/// is on another shard than `shard`.
+pub async fn find_deleted_commit_time(
+    node: &Node,
+    shard: &Shard,
+    name: &str,
+    id: TransactionId,
+) -> Result<Option<u64>> {
+    let home_id = find_home_shard(node, name);
+    let mut shard_ids = match shard.get_id() == home_id {
+        true => shard.get_delegation(name).shard_ids,
+        false => read_delegation(node, name).await?.shard_ids,
+    };
+    shard_ids.insert(home_id);
+    shard_ids.remove(&shard.get_id());
+    let mut times_ms = Vec::new();
+    for shard_id in shard_ids {
+        let request = NameRequest::FindDeletedCommit(name.to_owned(), id);
+        times_ms.extend(call_shard(node, shard_id, request).await?.commit_time_ms);
+    }
+    Ok(times_ms.into_iter().min())
 }
 
 /// Like [`claim_name`], for a volume that does not have `name` yet. It also fails with `VolumeExists` if a

@@ -1,13 +1,14 @@
 //! A shard's checks of access tokens, positions and repeated writes against a volume's lineage. `state/lineage.rs` has the rules.
 
 use lazypage_core::{
-    Digest, Outcome, Result, TransactionId, VolumeId, error,
+    Digest, Outcome, OutcomeRecord, Result, TransactionId, VolumeId, error,
     wire::{HistoryPosition, WriteRef},
 };
 
 use crate::{
     ContentOrigin, NameClaim, RetiredName, Shard,
     command::Operation,
+    shard::convert_to_millis,
     state::{LINEAGE_CLUSTER_VERSION, Lineage},
 };
 
@@ -54,34 +55,58 @@ impl Shard {
         Ok(ContentOrigin {
             imported_at_ms,
             is_restored,
+            is_declared_new: volume.lineage.is_declared_new,
             is_fork: forked_at_ms.is_some(),
             replaced_at_ms: forked_at_ms.or(imported_at_ms).filter(|_| volume.is_replacement()),
         })
     }
 
-    /// Fails with `OutcomeUnknown` if the write `id` has committed on a deleted volume of this shard with
-    /// the name of the import or fork `volume_id`, and may be in the first snapshot of `volume_id`.
-    pub(crate) async fn check_inherited_commit(
+    /// Returns the name of the volume `volume_id` if its first snapshot may contain a commit of another
+    /// shard's volume with that name, whose outcome has not expired. Only an import moves data between shards.
+    pub fn find_imported_name(&self, volume_id: VolumeId) -> Result<Option<String>> {
+        let retention_ms = convert_to_millis(self.get_outcome_retention());
+        let oldest_time_ms = (self.config.wall_clock.0)().saturating_sub(retention_ms);
+        let is_enabled = self.has_cluster_version(LINEAGE_CLUSTER_VERSION);
+        let state = self.lock_state();
+        let volume = state.get_volume(volume_id)?;
+        let is_recent = volume.get_import_time_ms() >= Some(oldest_time_ms);
+        Ok((is_enabled && is_recent && volume.is_replacement()).then(|| volume.name.to_string()))
+    }
+
+    /// Lists the commits of the write `id` on this shard's deleted volumes that had `name`.
+    pub async fn list_deleted_commits(
         &self,
-        volume_id: VolumeId,
+        name: &str,
         id: TransactionId,
-    ) -> Result<()> {
+    ) -> Result<Vec<(VolumeId, OutcomeRecord)>> {
         let reference = WriteRef { id, created_lsn: None, is_supplied: false };
-        let deleted_ids = {
-            let state = self.lock_state();
-            // A deleted volume takes no write.
-            state.get_volume(volume_id).map_or(Vec::new(), |it| state.list_deleted_ids(&it.name))
-        };
+        let (deleted_ids, mut commits) = (self.lock_state().list_deleted_ids(name), Vec::new());
         for deleted_id in deleted_ids {
             let record = match self.find_outcome(deleted_id, reference).await {
                 // It was purged meanwhile, or has lost its records, which may be why it was replaced.
                 Err(error) if !error.kind.is_transient() => None,
                 lookup => lookup?.record,
             };
+            let commit = record.filter(|it| matches!(it.outcome, Outcome::Committed { .. }));
+            commits.extend(commit.map(|record| (deleted_id, record)));
+        }
+        Ok(commits)
+    }
+
+    /// Fails with `OutcomeUnknown` if the write `id` has committed on a deleted volume of this shard with
+    /// the name of the import or fork `volume_id`, and may be in the first snapshot of `volume_id`.
+    pub async fn check_inherited_commit(
+        &self,
+        volume_id: VolumeId,
+        id: TransactionId,
+    ) -> Result<()> {
+        // A deleted volume takes no write.
+        let Ok(name) = self.lock_state().get_volume(volume_id).map(|it| it.name.clone()) else {
+            return Ok(());
+        };
+        for (deleted_id, record) in self.list_deleted_commits(&name, id).await? {
             let state = self.lock_state();
-            if let Some(record) =
-                record.filter(|it| matches!(it.outcome, Outcome::Committed { .. }))
-                && let Ok(deleted) = state.get_stored_volume(deleted_id)
+            if let Ok(deleted) = state.get_stored_volume(deleted_id)
                 && state.get_volume(volume_id)?.may_contain_commit(deleted, &record)
             {
                 return Err(error!(

@@ -42,6 +42,8 @@ pub struct ContentOrigin {
     pub imported_at_ms: Option<u64>,
     /// Whether that file is known to continue an earlier volume.
     pub is_restored: bool,
+    /// Whether the operator has declared that file a new database.
+    pub is_declared_new: bool,
     /// Whether it was forked.
     pub is_fork: bool,
     /// The time of its import or fork, if it is restored or another volume has had its name.

@@ -29,6 +29,8 @@ pub struct CreateRequest<'a> {
     pub is_restore: bool,
     /// The restored volume accepts the access tokens of the last volume with its name.
     pub keeps_tokens: bool,
+    /// The imported file is a new database, unless the import is known to be a restore.
+    pub is_declared_new: bool,
     /// The creating device, if its token lists `name`. A reuse of the name does not refuse its tokens.
     pub exempt_device: Option<&'a str>,
 }
@@ -102,6 +104,7 @@ impl Shard {
         let mut lineage = Lineage::default();
         if is_importing {
             lineage.imported_at_ms = Some(0);
+            lineage.is_declared_new = request.is_declared_new && !is_restore;
             lineage.replaced_id = retired_name.as_ref().map(|it| it.volume_id);
         }
         lineage = self.complete_lineage(lineage, (name, false), request.exempt_device);

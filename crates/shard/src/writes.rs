@@ -150,7 +150,7 @@ impl Shard {
     }
 
     /// Returns how long the outcome records of new commits are kept.
-    fn get_outcome_retention(&self) -> std::time::Duration {
+    pub(crate) fn get_outcome_retention(&self) -> std::time::Duration {
         self.config.min_outcome_retention.max(self.config.lease_duration)
     }
 

@@ -2,7 +2,7 @@
 cluster without `--restore`. A backup of the replica syncs there.
 
 Expected: the write is not applied again, also if the export was edited, or if the write's time is after
-the import, as with a clock that was ahead. An import under another name accepts earlier writes.
+the import, as with a clock that was ahead. A declared new database under another name accepts earlier writes.
 """
 
 import shutil
@@ -53,7 +53,7 @@ for edit in (
     check_sync("control: a later write", other_cluster, volume, directory, (10, []))
 
     directory = queue_payment(other_cluster, f"{volume}-from-template")
-    other_cluster.client.import_file(path, f"{volume}-from-template")
+    other_cluster.client.import_file(path, f"{volume}-from-template", is_new=True)
     check_sync(
         "control: an import under another name",
         other_cluster,

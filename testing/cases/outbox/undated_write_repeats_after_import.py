@@ -5,7 +5,7 @@ The volume is replaced by an import of its export, in its cluster or in another.
 Expected: the write is `unknown`, also after a retry, and only a force applies it again.
 Fault: the plain sync commits it again, without any error.
 Controls: the same write, queued after the first sync. A write that is queued after the restore, or
-before the first import of a name, commits.
+before the import of a declared new database, commits.
 """
 
 import shutil
@@ -62,7 +62,7 @@ actual = sync_replica(cluster, volume, backup)
 check_result("control: queued after the first sync", actual == (5, ["unknown"]), actual)
 
 directory = queue_payment(cluster.client, "first-import")
-cluster.client.import_file(path, "first-import")
+get_json("import", "--new", path, "first-import")
 actual = sync_replica(cluster, "first-import", directory)
 check_result("control: queued before the first import", actual == (10, []), actual)
 

@@ -27,7 +27,11 @@ def check_outcome(cluster: ManualClockCluster, name: str, volume: str, directory
 
 
 def check_device_clock(
-    cluster: ManualClockCluster, name: str, lead_seconds: int, delay_seconds: int
+    cluster: ManualClockCluster,
+    name: str,
+    lead_seconds: int,
+    delay_seconds: int,
+    *deletion_flags: str,
 ) -> None:
     """The device's clock is `lead_seconds` ahead, and it syncs `delay_seconds` after the import."""
     cluster.create_counter(volume := cluster.create_path().name)
@@ -37,7 +41,7 @@ def check_device_clock(
     image = shutil.copytree(directory, cluster.create_path())
     assert not cluster.sync_replica(volume, directory)
     cluster.get_json("export", volume, path := cluster.create_path())
-    cluster.get_json("volume", "delete", volume)
+    cluster.get_json("volume", "delete", volume, *deletion_flags)
     advance_clocks(cluster, 1)
     cluster.get_json("import", path, volume)
     advance_clocks(cluster, delay_seconds)

@@ -116,6 +116,7 @@ async fn create_volume(world: &Arc<World>) {
         is_importing: false,
         is_restore: false,
         keeps_tokens: false,
+        is_declared_new: false,
     });
     retry_operation(async || reader.send_call(creation.clone()).await).await.expect("a new volume");
     let world = world.clone();

@@ -164,6 +164,7 @@ impl SqlWorkload {
             is_importing: false,
             is_restore: false,
             keeps_tokens: false,
+            is_declared_new: false,
         });
         retry_operation(async || reader.send_call(creation.clone()).await)
             .await

@@ -87,8 +87,8 @@ class Client:
     def set_token(self, token: str) -> None: ...
     def create_volume(self, volume: str, *, page_size: int = 4096) -> None: ...
     def delete_volume(self, volume: str) -> None: ...
-    def import_file(self, path: _Path, volume: str) -> int:
-        """Creates `volume` from a SQLite file."""
+    def import_file(self, path: _Path, volume: str, *, is_new: bool = False) -> int:
+        """Creates `volume` from a SQLite file. `is_new` declares that it has no write to `volume`."""
     @staticmethod
     def close_imported_files() -> None:
         """Closes the descriptors that imports have kept. No connection may use those files."""

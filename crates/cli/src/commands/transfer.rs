@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use lazypage_client::admin::{Admin, Progress};
+use lazypage_client::admin::{Admin, ImportKind, Progress};
 use lazypage_core::{Digest, Lsn, wire::SnapshotInfo};
 use serde_json::json;
 
@@ -20,12 +20,15 @@ pub fn run_import_command(
     admin: &Admin,
     file: &Path,
     volume: &str,
-    is_restore: bool,
+    kind: ImportKind,
 ) -> Result<Report> {
-    let resume_path = get_resume_path(file, volume)
-        .map(|path| if is_restore { path.with_extension("restore") } else { path });
+    let resume_path = get_resume_path(file, volume).map(|path| match kind {
+        ImportKind::Undeclared => path,
+        ImportKind::Restore => path.with_extension("restore"),
+        ImportKind::New => path.with_extension("new"),
+    });
     report_transfer("import", |on_progress| {
-        admin.import_file_resumably(file, volume, resume_path.as_deref(), is_restore, on_progress)
+        admin.import_file_resumably(file, volume, resume_path.as_deref(), kind, on_progress)
     })
 }
 

@@ -32,6 +32,25 @@ const PREFERRED_CHUNK_COUNT: u64 = 1024;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What the caller of an import declares about its file. `true` converts to `Restore`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportKind {
+    /// The file may contain the writes that were queued for the volume before the import.
+    Undeclared,
+    /// The file is an export of the volume in another cluster, so it may contain writes that devices
+    /// still have queued. The access tokens of a deleted volume with that name stay valid.
+    Restore,
+    /// The file contains no write to the volume, so those that were queued before the import commit.
+    /// This has no effect on an import to a deleted name, or of an export that is marked with the name.
+    New,
+}
+
+impl From<bool> for ImportKind {
+    fn from(is_restore: bool) -> Self {
+        if is_restore { Self::Restore } else { Self::Undeclared }
+    }
+}
+
 impl Admin {
     /// Creates the volume `name` with the committed content of the SQLite database at `path`.
     ///
@@ -43,7 +62,7 @@ impl Admin {
         name: &str,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
-        self.import_file_resumably(path, name, None, false, on_progress)
+        self.import_file_resumably(path, name, None, ImportKind::Undeclared, on_progress)
     }
 
     /// Like [`Self::import_file`], but continues an interrupted call with the same `resume_path`.
@@ -52,15 +71,13 @@ impl Admin {
     /// deletes it once nothing is left to resume. If another import has that file, or it cannot be
     /// created, this one starts from the beginning.
     ///
-    /// `is_restore` states that the file is an export of `name` in another cluster, so it may contain
-    /// writes that devices still have queued. It also keeps the access tokens of a deleted volume
-    /// with that name valid. Calls with one `resume_path` must agree on it.
+    /// Calls with one `resume_path` must agree on `kind`.
     pub fn import_file_resumably(
         &self,
         path: &Path,
         name: &str,
         resume_path: Option<&Path>,
-        is_restore: bool,
+        kind: impl Into<ImportKind>,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
         let source = IsolatedFile::open(path, LOCK_TIMEOUT.min(self.timeout));
@@ -91,7 +108,8 @@ impl Admin {
             volume_id: VolumeId::default(),
             resumed_chunks: None,
         };
-        let (keeps_tokens, is_restore) = (is_restore, is_restore || import.has_restore_marker()?);
+        let kind = kind.into();
+        let is_restore = kind == ImportKind::Restore || import.has_restore_marker()?;
         if let Some(id) =
             resume_file.as_ref().and_then(|it| it.read_volume_id(page_size, is_restore))
         {
@@ -99,7 +117,7 @@ impl Admin {
             import.resumed_chunks = import.list_staged_chunks()?;
         }
         if import.resumed_chunks.is_none() {
-            import.create_hidden_volume(page_size, is_restore, keeps_tokens)?;
+            import.create_hidden_volume(page_size, is_restore, kind)?;
             resume_file
                 .iter()
                 .for_each(|file| file.write_volume_id(import.volume_id, page_size, is_restore));
@@ -154,7 +172,7 @@ impl Import<'_> {
         &mut self,
         page_size: PageSize,
         is_restore: bool,
-        keeps_tokens: bool,
+        kind: ImportKind,
     ) -> Result<()> {
         self.volume_id = VolumeId(generate_id_bytes());
         let create = VolumeAdminOperation::Create {
@@ -162,7 +180,8 @@ impl Import<'_> {
             page_size,
             is_importing: true,
             is_restore,
-            keeps_tokens,
+            keeps_tokens: kind == ImportKind::Restore,
+            is_declared_new: kind == ImportKind::New,
         };
         let volume = reference_by_name(self.name);
         self.admin.send_operation(&volume, Operation::Admin(create), false).map(drop)

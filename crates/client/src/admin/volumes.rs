@@ -22,6 +22,7 @@ impl Admin {
             is_importing: false,
             is_restore: false,
             keeps_tokens: false,
+            is_declared_new: false,
         };
         self.manage_volume(name, operation).and_then(read_volume_info)
     }

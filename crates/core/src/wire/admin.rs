@@ -23,6 +23,9 @@ pub enum VolumeAdminOperation {
         /// The operator has declared the restore, so the access tokens of the last volume stay valid.
         #[serde(with = "Optional::<4>")]
         keeps_tokens: bool,
+        /// The operator has declared that the imported file contains no write to this volume.
+        #[serde(with = "Optional::<5>")]
+        is_declared_new: bool,
     },
     /// Replies `Volume`, linearizably.
     Info,

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use lazypage_core::{
-    Digest, Result, VolumeId, error,
+    Digest, Result, TransactionId, VolumeId, error,
     format::{Input, Optional, encode_value},
     wire::DeletedVolume,
 };
@@ -53,6 +53,8 @@ pub enum NameRequest {
     /// Fails with `VolumeExists` if the shard has yet to adopt a fork with the name, and registers an
     /// adopted one. Replies `registered_generation`.
     CheckLostFork(Option<String>),
+    /// Replies `commit_time_ms`, if the write has committed on a deleted volume with the name.
+    FindDeletedCommit(String, TransactionId),
 }
 
 /// The fields that its [`NameRequest`] does not mention are empty.
@@ -71,6 +73,8 @@ pub struct NameReply {
     pub name_holder: Option<NameHolder>,
     /// See [`lost_forks::RegisteredGenerations`].
     pub registered_generation: Option<u32>,
+    /// The Unix time of the earliest such commit.
+    pub commit_time_ms: Option<u64>,
 }
 
 fn find_led_shard(node: &Node, shard_id: u32) -> Option<Shard> {
@@ -158,6 +162,10 @@ async fn run_request(node: &Node, shard: &Shard, request: NameRequest) -> Result
         NameRequest::FindHolder(name) => reply.name_holder = shard.find_name_holder(&name),
         NameRequest::DeleteNamesake(id) => {
             repair::delete_namesake(shard, id, shard.get_name_fence()).await?
+        }
+        NameRequest::FindDeletedCommit(name, id) => {
+            let commits = Box::pin(shard.list_deleted_commits(&name, id)).await?;
+            reply.commit_time_ms = commits.iter().map(|(_, record)| record.time_ms).min();
         }
         NameRequest::Repair => Box::pin(lost_forks::register_all_forks(node, shard)).await?,
         NameRequest::CheckLostFork(name) => {

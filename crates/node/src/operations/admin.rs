@@ -77,7 +77,7 @@ pub async fn run_admin_operation(
             let forks = id.map_or(Ok(Vec::new()), |id| shard.list_forks(id))?;
             return context.sink.send_frame(&Frame::Admin(AdminReply::Volumes(forks))).await;
         }
-        Create { id, page_size, is_importing, is_restore, keeps_tokens } => {
+        Create { id, page_size, is_importing, is_restore, keeps_tokens, is_declared_new } => {
             let claims = context.claims;
             let request = CreateRequest {
                 name: &volume.name,
@@ -86,6 +86,7 @@ pub async fn run_admin_operation(
                 is_importing,
                 is_restore,
                 keeps_tokens,
+                is_declared_new,
                 exempt_device: (!claims.includes_all_volumes()).then_some(&*claims.device),
             };
             shard.propose_creation(request).await?;

@@ -34,8 +34,8 @@ use super::{
     write::{Intent, Writer},
 };
 use crate::{
-    admission::BacklogGuard, prefetch::send_prefetch, sequencer::Decision,
-    serving::describe_cancellation,
+    admission::BacklogGuard, names::find_deleted_commit_time, prefetch::send_prefetch,
+    sequencer::Decision, serving::describe_cancellation,
 };
 
 /// The longest reservation of a device. A holder that disappears delays the volume by this much.
@@ -44,8 +44,8 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
 /// Applies [`bound_creation`], and dates a write to LSN 0 if an imported file may contain it. The signs of
-/// that are a time before the import, and [`WriteAge::may_be_repeated`]. A restore needs one, and
-/// another import both.
+/// that are a time before the import, and [`WriteAge::may_be_repeated`]. A restore needs one, a declared
+/// new database both, and another import the first.
 pub(super) fn date_write(
     context: &Context<'_>,
     volume_id: VolumeId,
@@ -68,12 +68,42 @@ pub(super) fn date_write(
     let may_be_earlier = is_future || queued_at_ms.saturating_sub(clock_lead_ms) < imported_at_ms;
     let created_lsn = match origin.is_restored {
         true if may_be_earlier || may_be_repeated => Some(0),
-        false if may_be_earlier && may_be_repeated => Some(0),
+        false if may_be_earlier && (may_be_repeated || !origin.is_declared_new) => Some(0),
         // An old write needs only the records after the import, which is LSN 1.
         false if !origin.is_fork => bounded.created_lsn.map(|_| 1),
         _ => bounded.created_lsn,
     };
     Ok(WriteRef { created_lsn, ..reference })
+}
+
+/// Dates a supplied or undated write to LSN 0 if it has committed on a deleted volume with the same name,
+/// whose content the volume `volume_id` may have. That needs no clock of a device.
+pub(super) async fn date_inherited_write(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    reference: WriteRef,
+) -> Result<WriteRef> {
+    let (node, shard, id) = (context.node, context.shard, reference.id);
+    if !reference.is_supplied && reference.created_lsn.is_some() {
+        return Ok(reference);
+    }
+    let origin = shard.get_content_origin(volume_id)?;
+    let inherited = WriteRef { created_lsn: Some(0), ..reference };
+    // Each lookup of a supplied id makes this check itself.
+    if origin.replaced_at_ms.is_some() && !reference.is_supplied {
+        match Box::pin(shard.check_inherited_commit(volume_id, id)).await {
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return Ok(inherited),
+            result => result?,
+        }
+    }
+    if origin.replaced_at_ms.is_some()
+        && let Some(name) = shard.find_imported_name(volume_id)?
+        && let Some(time_ms) = Box::pin(find_deleted_commit_time(node, shard, &name, id)).await?
+        && (!origin.is_fork || Some(time_ms) <= origin.imported_at_ms)
+    {
+        return Ok(inherited);
+    }
+    Ok(reference)
 }
 
 /// Applies [`bound_retry_creation`].
@@ -146,6 +176,7 @@ pub async fn run_exchange(
                 view.is_unawaited = unawaited_indexes.contains(&index);
                 queued_at_ms = Some(script.time_ms);
             }
+            write.reference = date_inherited_write(context, volume_id, write.reference).await?;
             let age = retry_ages.get(&write.reference.id).copied();
             if let Some(queued_at_ms) = queued_at_ms {
                 let may_be_repeated = age.is_some_and(|age| age.may_be_repeated);

@@ -144,6 +144,9 @@ pub async fn run_operation(
         }
         Operation::FindOutcome(mut reference, digest, age) => {
             let volume_id = context.resolve_linearizably(volume).await?;
+            if reference.is_supplied || age.is_some() {
+                reference = exchange::date_inherited_write(context, volume_id, reference).await?;
+            }
             if let Some(age) = age {
                 let (queued_at_ms, time_ms) = (age.queued_at_ms, Some(age.device_time_ms));
                 reference = exchange::date_write(

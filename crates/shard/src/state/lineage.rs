@@ -41,15 +41,16 @@ pub(crate) struct Lineage {
     pub imported_at_ms: Option<u64>,
     /// The volume that had the name before this import or fork.
     pub replaced_id: Option<VolumeId>,
+    /// Whether the operator has declared that the imported file contains no write to this volume.
+    pub is_declared_new: bool,
 }
 
 impl Lineage {
     /// Records that another volume may have had the name in `start_ms..end_ms`.
     pub fn add_namesake(&mut self, start_ms: u64, end_ms: u64, exempt_device: Option<&str>) {
-        let namesakes = self.earlier_histories.extract_if(.., |it| it.volume_id.is_none());
-        let start_time_ms = namesakes.map(|it| it.start_time_ms).fold(start_ms, u64::min);
+        self.earlier_histories.retain(|it| it.volume_id.is_some());
         let (end_time_ms, unrelated) = (Some(end_ms), EarlierHistory::default());
-        self.earlier_histories.push(EarlierHistory { start_time_ms, end_time_ms, ..unrelated });
+        self.earlier_histories.push(EarlierHistory { end_time_ms, ..unrelated });
         self.add_refused_period(start_ms, end_ms, exempt_device);
     }
 
@@ -165,7 +166,6 @@ impl Volume {
             volume_id: Some(head.volume_id),
             last_shared_lsn: head.id.lsn,
             end_time_ms: Some(time_ms),
-            start_time_ms: 0,
         });
     }
 
@@ -182,6 +182,7 @@ impl Volume {
         Lineage {
             earlier_histories: shared.map(convert).collect(),
             imported_at_ms: self.get_import_time_ms(),
+            is_declared_new: self.lineage.is_declared_new,
             ..Lineage::default()
         }
     }
