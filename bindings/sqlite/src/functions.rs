@@ -83,7 +83,7 @@ impl Call {
         let connection = find_open_file(self.name_address)?.1;
         // SAFETY: SQLite is inside a function of this connection.
         unsafe { connection.check_unsupported_settings(is_write) }?;
-        ReplacedCollations::check_script(self.connection, replica, script)?;
+        ReplacedCollations::check_script(self.connection, replica, script, is_write)?;
         find_unknown_counters(replica.get_settings()).check_script(script)
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use lazypage_client::{ReadOptions, Replica, Script, Statement, Value, params};
+use lazypage_client::{Replica, Script, Statement, Value, params};
 use lazypage_core::script::Settings;
 use lazypage_core::{Result, bail};
 
@@ -98,15 +98,25 @@ impl ReplacedCollations {
         Ok(Self(names))
     }
 
-    /// Fails if `script` uses a collation that `connection` has replaced. Without a replacement it does
-    /// not read `replica`, which may lack its schema.
+    /// Fails if `script` uses a collation that `connection` has replaced. Without a replacement it needs
+    /// no page of `replica`, and for a write no view.
     pub fn check_script(
         connection: HostConnection,
         replica: &Replica,
         script: &Script,
+        is_write: bool,
     ) -> Result<()> {
         let Script { statements, parameters, settings, .. } = script;
-        let collations = Self::compare_samples(connection, |_| true)?;
+        let mut uses = None;
+        if !is_write && !statements.iter().any(|it| has_keyword(&it.sql, &["collate"])) {
+            let mut local_settings = replica.get_settings().clone();
+            local_settings.set_local_only(true);
+            // Without the schema, each collation may be used.
+            uses = replica.with_settings(local_settings).query_catalog(&SCHEMA_USES_SQL, &[]).ok();
+        }
+        let may_be_used =
+            |index: usize| uses.as_ref().is_none_or(|rows| rows[index][0] == Value::Integer(1));
+        let collations = Self::compare_samples(connection, may_be_used)?;
         collations.check_programs(replica, statements.iter(), parameters, *settings)
     }
 
@@ -150,7 +160,7 @@ impl ReplacedCollations {
             };
             let (statements, parameters) = (vec![explanation], parameters.clone());
             let script = Script { statements, parameters, settings, ..Script::default() };
-            for instruction in replica.query_script(&script, ReadOptions::default())?.rows.rows {
+            for instruction in replica.query_catalog_script(&script)? {
                 let Some(Value::Text(operand)) = instruction.get(5) else { continue };
                 list_collations(operand).into_iter().try_for_each(|name| self.check_name(name))?;
             }

@@ -2,7 +2,10 @@
 
 use std::{any::Any, sync::Arc};
 
-use lazypage_core::{Result, script::Value};
+use lazypage_core::{
+    Result,
+    script::{Script, Value},
+};
 use lazypage_executor::{RunOptions, SchemaKey};
 
 use super::{ReadOptions, parse_script};
@@ -31,6 +34,15 @@ impl Replica {
     /// runs once for each schema.
     pub fn query_catalog(&self, sql: &str, parameters: &[Value]) -> Result<Vec<Vec<Value>>> {
         self.parse_catalog(sql, parameters, Ok).map(Arc::unwrap_or_clone)
+    }
+
+    /// Like [`Self::query_catalog`], for `script` and without a cache. Unlike a query, it is no read
+    /// that a later write is checked against.
+    #[doc(hidden)]
+    pub fn query_catalog_script(&self, script: &Script) -> Result<Vec<Vec<Value>>> {
+        let mut session = self.open_read_session(ReadOptions::default())?;
+        let options = RunOptions { deny_writes: true, ..RunOptions::default() };
+        Ok(session.run_script(&Arc::new(self.pin_script_environment(script)), options)?.rows.rows)
     }
 
     /// Like [`Self::query_catalog`], and keeps the result of `parse_rows` instead of the rows. Each
