@@ -33,5 +33,8 @@ Invalid UTF-8 would identify the built-in RTRIM and BINARY, but a host cannot pa
 **Cost.** A one-row COMMIT takes 4% more instructions (3.44 million instead of 3.29, in the development profile). Each of NOCASE and RTRIM that the
 schema names adds 420,000, or 13%. All 23 pairs for BINARY cost that in every COMMIT, so it has only 6.
 
+Checking all three collations raised the CPU time of a one-row `lazypage_query` from 37 to 58 µs to 191 to 210 µs. A query now checks only those that it or the
+resident schema names, and took 48 to 98 µs without NOCASE or RTRIM. A write checks all: `lazypage_queue` took 611 to 912 µs instead of 477 to 754, on a loaded machine.
+
 **Tests.** `extension/resolution_ignores_overridden_collation`, and five tests in `test_recovery_semantics.py`.
 `extension/k510_replacement_agrees_on_samples` is expected to fail.
