@@ -28,7 +28,8 @@ def increment_counter(volume: str, transaction_id: str) -> tuple[bool, int]:
 for kind in ("import", "fork-of-import", "fork-of-template"):
     for volume in (f"{kind}-{index}" for index in range(TENANT_COUNT)):
         client.fork_volume(template, volume)
-        assert increment_counter(volume, transaction_id := str(uuid.uuid4())) == (True, 1)
+        transaction_id = str(uuid.uuid4())
+        assert increment_counter(volume, transaction_id) == (True, 1)
         client.export_file(volume, path := cluster.create_path())
         client.delete_volume(volume)
         if kind == "import":
