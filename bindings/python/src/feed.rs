@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lazypage_client::admin::feed;
 use lazypage_core::VolumeId;
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use pyo3::{prelude::*, types::PyDict};
 
 use crate::convert::{convert_error, convert_value, run_blocking};

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lazypage_client::Result;
-use lazypage_core::bail;
-use parking_lot::ReentrantMutex;
+use lazypage_core::{bail, locks::RawMutex};
+use parking_lot::{RawThreadId, lock_api::ReentrantMutex};
 
 pub trait Close: Send + Sync {
     /// Returns `false` if another thread is using it.
@@ -15,7 +15,7 @@ pub trait Close: Send + Sync {
 /// A value until it is closed. The lock is reentrant, so that a call from a user function fails
 /// instead of waiting forever.
 pub struct Handle<T> {
-    slot: ReentrantMutex<RefCell<Option<T>>>,
+    slot: ReentrantMutex<RawMutex, RawThreadId, RefCell<Option<T>>>,
     /// The next access drops the value.
     is_closing: AtomicBool,
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 use lazypage_client::{
     ClientConfig, PoolOptions, ReplicaLocation, ReplicaOptions, ReplicaPool, Result, Transport,
 };
+use lazypage_core::locks::Mutex;
 use lazypage_transport::NativeTransport;
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 use crate::{

@@ -7,7 +7,8 @@ use lazypage_client::{
     DeleteOptions, Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json,
 };
 use lazypage_core::error;
-use parking_lot::{Mutex, RwLock};
+use lazypage_core::locks::Mutex;
+use parking_lot::RwLock;
 use pyo3::{
     prelude::*,
     types::{PyList, PyTuple},

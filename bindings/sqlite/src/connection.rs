@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use lazypage_client::{ConnectionSettings, Script, UnknownCounters};
 use lazypage_core::script::{Counters, Setting, parse_pragma_boolean};
-use lazypage_core::{Result, bail, error};
-use parking_lot::Mutex;
+use lazypage_core::{Result, bail, error, locks::Mutex};
 
 use crate::HOST;
 use crate::host_connection::{HostConnection, RunningStatement};

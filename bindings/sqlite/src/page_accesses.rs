@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{PageIndex, PageSet};
+use lazypage_core::{PageIndex, PageSet, locks::Mutex};
 use lazypage_vfs::AccessKind;
-use parking_lot::Mutex;
 
 use crate::host_connection::{HostConnection, RunningStatement};
 

@@ -11,9 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lazypage_client::{Client, ClientConfig, FileStore, Replica, ReplicaOptions, SyncReport};
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{Result, bail, error, locks::Mutex};
 use lazypage_vfs::OpenRequest;
-use parking_lot::Mutex;
 
 use crate::connection::ConnectionState;
 use crate::write_lock::WriteLock;

@@ -1,10 +1,12 @@
 //! The lock that orders the write transactions of all connections to one replica.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use lazypage_core::{Result, bail};
-use parking_lot::{Condvar, Mutex};
+use lazypage_core::{
+    Result, bail,
+    locks::{Condvar, Mutex},
+};
 
 /// It is not tied to a thread, since a connection may move between threads.
 #[derive(Default)]
@@ -30,10 +32,16 @@ impl WriteLock {
         timeout: Duration,
     ) -> Result<Option<WriteGuard>> {
         let mut holder = self.holder.lock();
-        let is_taken = |holder: &mut Option<usize>| holder.is_some_and(|it| it != name_address);
-        self.released.wait_while_for(&mut holder, is_taken, timeout);
-        if is_taken(&mut holder) {
-            bail!(ReplicaLocked, "another connection has a write transaction open on this replica");
+        let start = Instant::now();
+        while holder.is_some_and(|it| it != name_address) {
+            let remaining = timeout.saturating_sub(start.elapsed());
+            if remaining.is_zero() {
+                bail!(
+                    ReplicaLocked,
+                    "another connection has a write transaction open on this replica"
+                );
+            }
+            self.released.wait_for(&mut holder, remaining);
         }
         Ok(holder.replace(name_address).is_none().then(|| WriteGuard(self.clone())))
     }

@@ -9,11 +9,11 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
     Access, Error, ErrorKind, Result, TransactionId,
+    locks::Mutex,
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
 use lazypage_replica::DeviceStore;
-use parking_lot::Mutex;
 
 use crate::{Platform, Replica, ReplicaOptions, token::Token};
 

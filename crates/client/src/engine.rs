@@ -30,12 +30,12 @@ use std::{
 use futures::StreamExt;
 use lazypage_core::{
     RecentIds, Result, TransactionId,
+    locks::{Condvar, Mutex, MutexGuard},
     transport::FrameStream,
     wire::{Frame, Operation},
 };
 pub(crate) use lazypage_replica::Ticket;
 use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub(crate) use self::{
     renewal::RenewedReservation, retry::Retry, seen_moves::SeenMoveCount, watcher::Watcher,

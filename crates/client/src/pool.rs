@@ -16,8 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Result, bail};
-use parking_lot::Mutex;
+use lazypage_core::{Result, bail, locks::Mutex};
 
 pub use self::slots::ReplicaLocation;
 use self::{

@@ -9,6 +9,8 @@ pub mod error;
 pub mod ids;
 pub mod json;
 pub mod limits;
+#[allow(clippy::disallowed_methods, reason = "the simulation blocks on no lock")]
+pub mod locks;
 pub mod page;
 pub mod page_set;
 mod recent_ids;

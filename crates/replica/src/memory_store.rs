@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use lazypage_core::{Result, bail};
-use parking_lot::Mutex;
+use lazypage_core::{Result, bail, locks::Mutex};
 
 use crate::store::{DeviceFile, DeviceStore};
 

@@ -2,7 +2,7 @@
 `fork`. Each child creates its own connection, as docs/reference/python.md demands, and commits.
 In the control, those threads have ended before the first fork.
 Expected (PY10, PY14): each child commits, or fails within its timeout.
-Fault: about one child in 500 waits for ever in a native call, and ignores its timeout. It is racy.
+Fault: about one child in 500 waited for ever in a native call, and ignored its timeout (K881).
 """
 
 import multiprocessing

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use lazypage_client::admin::math_indexes::rebuild_math_indexes;
-use lazypage_core::{PageIndex, PageSize, Result, bail, error};
+use lazypage_core::{PageIndex, PageSize, Result, bail, error, locks::Mutex};
 use lazypage_sqlite_format::header::has_presented_marker;
 use lazypage_vfs::{DirtyPages, PageSource, SourceSnapshot};
-use parking_lot::Mutex;
 
 /// All pages of a database.
 struct CopiedPages(Arc<Mutex<DirtyPages>>);

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazypage_client::{Replica, Value};
-use lazypage_core::{PageSet, Result, bail};
-use parking_lot::Mutex;
+use lazypage_core::{PageSet, Result, bail, locks::Mutex};
 
 use super::target::Target;
 use crate::words::{Names, has_keyword, has_subquery, split_before};

@@ -10,12 +10,12 @@ use lazypage_core::{
     CompressedPage, ContentDigest, Error, ErrorKind, PageIndex, PageSize, Result, SnapshotId,
     TransactionId, VolumeId, bail,
     limits::{MAX_CHUNK_BYTES, MAX_CHUNK_COUNT, check_limit},
+    locks::Mutex,
     wire::{
         Chunk, Frame, Operation, PageCommit, SnapshotInfo, VolumeAdminOperation, VolumeRef,
         WriteRef,
     },
 };
-use parking_lot::Mutex;
 
 use super::{
     Admin, Progress, find_frame, generate_id_bytes, reference_by_name,

@@ -4,7 +4,7 @@
 
 use std::thread::{self, ThreadId};
 
-use parking_lot::MutexGuard;
+use lazypage_core::locks::MutexGuard;
 
 use super::{Engine, Shared};
 

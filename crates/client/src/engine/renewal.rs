@@ -6,9 +6,8 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Result, wire::Reserve};
+use lazypage_core::{Result, locks::Mutex, wire::Reserve};
 use lazypage_replica::Ticket;
-use parking_lot::Mutex;
 
 use super::{Engine, Retry};
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, task::Wake, time::Duration};
 
-use parking_lot::{Condvar, Mutex};
+use lazypage_core::locks::{Condvar, Mutex};
 
 use crate::Platform;
 

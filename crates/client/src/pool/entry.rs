@@ -12,8 +12,7 @@ use std::{
     },
 };
 
-use lazypage_core::{ErrorKind, Result, bail, error};
-use parking_lot::Mutex;
+use lazypage_core::{ErrorKind, Result, bail, error, locks::Mutex};
 
 use super::{Pool, ReplicaLocation, history::HistoryPosition, owner::Owner, slots};
 use crate::{Client, FileStore, Replica, ReplicaOptions, client::TokenObserver};

@@ -9,8 +9,10 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{ErrorKind, Result, error};
-use parking_lot::{Condvar, Mutex};
+use lazypage_core::{
+    ErrorKind, Result, error,
+    locks::{Condvar, Mutex},
+};
 
 use super::{
     Entry, Pool, ReplicaLocation,

@@ -12,10 +12,10 @@ use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{
     Access, Error, ErrorKind, Result, TransactionId, bail,
+    locks::Mutex,
     script::{ConflictKind, Script},
 };
 use lazypage_replica::{WriteMode, derive_retry_id};
-use parking_lot::Mutex;
 
 use super::transaction::check_interactive_options;
 use crate::{

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, PageIndex, PageSize, Result, SnapshotId, bail, error,
+    locks::Mutex,
     script::{Counters, Script, ShortHash, Statement, hash_name, tokens::tokenize},
 };
 use lazypage_executor::{
@@ -11,7 +12,6 @@ use lazypage_executor::{
     SourceSnapshot, UserDefinitions,
 };
 use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
-use parking_lot::Mutex;
 
 use super::ConnectionSettings;
 use super::replay::FailedRecordings;

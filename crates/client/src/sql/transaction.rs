@@ -5,6 +5,7 @@ use std::{cell::Cell, sync::Arc};
 use lazypage_core::{
     Digest, Error, Result, bail, count_message_bytes,
     limits::MAX_SCRIPT_BYTES,
+    locks::Mutex,
     script::{
         ReadToken, Rows, Script, Setting, Statement, Value,
         tokens::{Token, tokenize},
@@ -13,7 +14,6 @@ use lazypage_core::{
 };
 use lazypage_executor::{RunOptions, StatementOutput, may_write};
 use lazypage_replica::WriteMode;
-use parking_lot::Mutex;
 
 use super::{
     AssignedNumber, ConnectionSettings, ReadOptions,

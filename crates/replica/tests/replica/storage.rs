@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use lazypage_core::locks::Mutex;
 use lazypage_core::{
     ErrorKind, Outcome, Result,
     script::{Script, Value},
 };
 use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, ReplicaState};
-use parking_lot::Mutex;
 use proptest::prelude::*;
 
 use crate::support::*;

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use lazypage_core::locks::Mutex;
 use lazypage_core::{
     Access, CompressedPage, Digest, Error, ErrorKind, Lsn, Outcome, PageContent, PageIndex,
     PageSize, SnapshotHash, SnapshotId, TransactionId, VolumeId,
@@ -18,7 +19,6 @@ use lazypage_replica::{
     Call, CallId, Device, DeviceStore, MemoryStore, OutboxEntry, Platform, ReplicaState,
     SyncAttempt, WriteMode,
 };
-use parking_lot::Mutex;
 
 pub const PAGE_BYTES: usize = 512;
 

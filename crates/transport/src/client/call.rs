@@ -11,8 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use lazypage_core::transport::{CallOptions, FrameStream};
 use lazypage_core::wire::{Envelope, Frame, FrameDecoder, Request};
-use lazypage_core::{Error, ErrorKind, Result, bail, error};
-use parking_lot::Mutex;
+use lazypage_core::{Error, ErrorKind, Result, bail, error, locks::Mutex};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -22,8 +22,7 @@ use futures::future::BoxFuture;
 use hyper_util::client::proxy::matcher::Matcher;
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
 use lazypage_core::wire::Envelope;
-use lazypage_core::{Result, error};
-use parking_lot::Mutex;
+use lazypage_core::{Result, error, locks::Mutex};
 use quinn::AsyncUdpSocket;
 use tokio::runtime::{Handle, Runtime};
 

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lazypage_core::{Error, ErrorKind, Result, error};
-use parking_lot::{Mutex, MutexGuard};
+use lazypage_core::{
+    Error, ErrorKind, Result, error,
+    locks::{Mutex, MutexGuard},
+};
 use rand::seq::SliceRandom;
 use rustls::RootCertStore;
 use tokio::runtime::Handle;

@@ -9,8 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lazypage_core::wire::RequestDictionary;
-use lazypage_core::{Error, Result};
-use parking_lot::Mutex;
+use lazypage_core::{Error, Result, locks::Mutex};
 use quinn_proto::{ConnectionError, RandomConnectionIdGenerator, TransportErrorCode};
 use rustls::{AlertDescription, RootCertStore};
 

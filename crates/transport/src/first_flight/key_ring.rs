@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use lazypage_core::format::{Input, encode_value};
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use rand::seq::SliceRandom;
 use rustls::crypto::hpke::HpkePrivateKey;
 use serde::{Deserialize, Serialize};
@@ -138,7 +138,7 @@ impl KeyRing {
 }
 
 impl FirstFlightKeys {
-    fn lock_current(&self) -> parking_lot::MutexGuard<'_, KeyRing> {
+    fn lock_current(&self) -> lazypage_core::locks::MutexGuard<'_, KeyRing> {
         let mut ring = self.0.lock();
         ring.advance_time(Instant::now(), SystemTime::now());
         ring

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lazypage_core::format::Input;
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::crypto::{self, Keys, Session, UnsupportedVersion};
 use quinn_proto::transport_parameters::TransportParameters;

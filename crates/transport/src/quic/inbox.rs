@@ -2,7 +2,7 @@
 
 use std::task::Waker;
 
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use quinn::udp::RecvMeta;
 use quinn_proto::ConnectionHandle;
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// They run the long computations of requests. Each keeps the memory that it has freed.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(70);

@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Deref;
 use std::path::Path;
 
-use parking_lot::Mutex;
+use lazypage_core::locks::Mutex;
 
 /// The descriptors that are not in use. Each is reused by the next opening of its file.
 static KEPT_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
