@@ -19,7 +19,7 @@ After three rounds in a row in which only its own put fails, it is `Failed`, unt
 | A failed flush makes the node `Failed` | Followers store nothing, so they look healthy when all nodes' puts fail, as with a full bucket. The shard would move from node to node |
 | Every probe also puts | 57,600 puts a day for each node |
 
-**Cost.** None without a fault. With a backlog limit of 4 MiB, 16 commits of 1 MiB took 11 s across the handover. Puts that hang or are retried take 20 s for each round.
+**Cost.** None without a fault. With a backlog limit of 4 MiB, 16 commits of 1 MiB took 11 s across the handover. Puts that hang or are retried take 20 s for each round: with 503 replies, the handover took 74 s.
 
 **Not covered.** A policy that denies `layers/` and allows `owners/`. That S3 checks a permission before `If-None-Match` was not tested against AWS.
 

@@ -15,4 +15,6 @@ On nearly full disks, a checkpoint flushes a second time, so that it holds no la
 
 **Limit.** Writes that are admitted when the limit is crossed still exceed it. They need twice their size, of the 19 MiB between `Low` and the store's reserve on these disks, or 448 MiB on large ones.
 
+**Result.** With both fixes, 60 of 60 runs passed, six at a time on three cores. The fixes were not measured separately.
+
 **Tests.** `unflushed_bytes_count_once_whether_entries_or_a_snapshot_hold_them`, `storage/full_disk_keeps_log_after_purge`.

@@ -8,6 +8,6 @@ Status: fixed in the tests
 The tests' relay never lets the handshake through, so the call waited for its timeout.
 
 **Fix.** The tests read each thread's wait for a processor from `/proc`. If one has waited 10 ms during a round, its failed cases run again, in three rounds at most.
-A failure without such a delay, or in all three rounds, fails the test. The limit on amplification is asserted in every round.
+A failure without such a delay, or in all three rounds, fails the test. The limit on amplification is asserted in every round. Under the same load, 144 of 144 runs then passed.
 
 **Rejected.** Simulated time: the transport uses `std::time::Instant` and real sockets.

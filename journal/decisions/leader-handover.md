@@ -31,6 +31,7 @@ overlap. The shorter interval costs 0.17 gets a second for each node.
 
 A saturated node may delay its own probe, so it counts as failed only after 10 s without object storage. Until then it is `Degraded`: it neither gives nor takes.
 The same holds for an outage within a minute of the previous one ([K938](../bugs/bug-k938-shared-storage-failures-move-leaders.md)).
+At a load average of 120, a first outage moved the shard after 3.1, 3.6 and 5.5 s. The case takes 14 s, since it follows a shared outage.
 Leaders offer nothing to a failed node, the load balancer omits it, and a busy shard waits 4 to 14 s after its recovery.
 
 Followers store nothing, so a leader whose puts alone fail [asks them for a probe](../bugs/bug-k856-leader-with-denied-puts.md).
