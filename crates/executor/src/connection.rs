@@ -498,7 +498,14 @@ impl<S: PageSource + 'static> Connection<S> {
 
     fn finish_transaction(&mut self, transaction: Transaction) -> Result<Execution> {
         let execution = transaction.commit(&mut self.session)?;
+        // Only a commit has a key list, and equal rows may have replaced the deleted ones.
+        let deletes_rows = execution.keys.tables.iter().any(|it| !it.deleted.rowids.is_empty());
+        let first_page = match deletes_rows {
+            true => self.get_overlay().copy_first_page_if_unchanged()?,
+            false => None,
+        };
         let (changes, version) = self.get_overlay().release_snapshot().unzip();
+        let changes = changes.or(first_page);
         self.unconfirmed_version = version;
         self.previous_version = self.previous_version.filter(|_| version.is_none());
         Ok(Execution { changes, ..execution })

@@ -1,8 +1,9 @@
 //! Finds a snapshot by its time, and sets how long periodic snapshots are retained.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use lazypage_core::{Lsn, Result, TransactionId, VolumeId, bail, wire::CommitInfo};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Shard,
@@ -21,12 +22,63 @@ const MAX_CLOCK_REGRESSION_MS: u64 = 60 * 60 * 1000;
 /// How many commits a lookup searches for one that is dated after its successors. Release 0.4.0 dated a
 /// write at its arrival, and up to this many writes waited for one volume.
 const UNORDERED_COMMIT_COUNT: u32 = 4096;
+/// A volume remembers this many corrections. Beyond that, the two oldest become one.
+const MAX_CLOCK_CORRECTION_COUNT: usize = 64;
 
 /// Returns the time of a commit whose leader's clock reads `time_ms`, after one of `previous_time_ms`.
 pub(crate) fn order_commit_time(time_ms: u64, previous_time_ms: u64) -> u64 {
     match previous_time_ms.saturating_sub(time_ms) {
         1..=MAX_CLOCK_REGRESSION_MS => previous_time_ms,
         _ => time_ms,
+    }
+}
+
+/// A commit that is dated before its predecessor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ClockCorrection {
+    lsn: Lsn,
+    time_ms: u64,
+    previous_time_ms: u64,
+}
+
+/// The corrections of a volume, ascending by LSN. Its commit times ascend between two of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClockCorrections {
+    corrections: Vec<ClockCorrection>,
+}
+
+impl ClockCorrections {
+    /// Records the commit `lsn`, if its `time_ms` is before the `previous_time_ms` of its predecessor.
+    pub fn add_commit(&mut self, lsn: Lsn, time_ms: u64, previous_time_ms: u64) {
+        if time_ms >= previous_time_ms {
+            return;
+        }
+        self.corrections.push(ClockCorrection { lsn, time_ms, previous_time_ms });
+        if self.corrections.len() > MAX_CLOCK_CORRECTION_COUNT {
+            let oldest = self.corrections.remove(0);
+            let merged = &mut self.corrections[0];
+            merged.time_ms = merged.time_ms.min(oldest.time_ms);
+            merged.previous_time_ms = merged.previous_time_ms.max(oldest.previous_time_ms);
+        }
+    }
+
+    /// Returns the commits with ascending times among which `time_ms` falls. It fails if the clock has
+    /// read that time twice, unless the first of those periods ends after `now_ms`, and so is wrong.
+    fn find_ascending_lsns(&self, time_ms: u64, now_ms: u64) -> Result<RangeInclusive<Lsn>> {
+        let mut first_lsn = 0;
+        for it in self.corrections.iter().filter(|it| it.time_ms <= time_ms) {
+            if time_ms < it.previous_time_ms && it.previous_time_ms <= now_ms {
+                bail!(
+                    InvalidArgument,
+                    "the time is ambiguous, because the leader's clock was set back across it before LSN {}: \
+                     select the snapshot by its LSN",
+                    it.lsn
+                );
+            }
+            first_lsn = it.lsn;
+        }
+        let next = self.corrections.iter().find(|it| it.lsn > first_lsn);
+        Ok(first_lsn..=next.map_or(Lsn::MAX, |it| it.lsn - 1))
     }
 }
 
@@ -66,7 +118,11 @@ impl Shard {
         time_ms: u64,
     ) -> Result<CommitInfo> {
         // The commits up to `low` are at or before the time, or have no record.
-        let (mut low, mut high) = (0, self.get_head(volume_id)?.snapshot.id.lsn);
+        let (head_lsn, now_ms) =
+            (self.get_head(volume_id)?.snapshot.id.lsn, (self.config.wall_clock.0)());
+        let corrections = self.lock_state().get_volume(volume_id)?.clock_corrections.clone();
+        let lsns = corrections.find_ascending_lsns(time_ms, now_ms)?;
+        let (mut low, mut high) = (*lsns.start(), head_lsn.min(*lsns.end()));
         while low < high {
             let middle = low + (high - low).div_ceil(2);
             match self.find_commit(volume_id, middle).await? {
@@ -74,7 +130,9 @@ impl Shard {
                 _ => low = middle,
             }
         }
-        while let Some(lsn) = self.find_unordered_commit(volume_id, low, time_ms).await? {
+        while *lsns.start() == 0
+            && let Some(lsn) = self.find_unordered_commit(volume_id, low, time_ms).await?
+        {
             low = lsn - 1;
         }
         let name = self.get_volume_info(volume_id)?.name;
@@ -111,5 +169,38 @@ impl Shard {
     async fn find_commit(&self, volume_id: VolumeId, lsn: Lsn) -> Result<Option<CommitInfo>> {
         let commits = self.list_commits(volume_id, Some(lsn), 1).await?;
         Ok(commits.into_iter().find(|commit| commit.lsn == lsn))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Compares the lookup with a scan, for every sequence of 6 commits with 4 times.
+    #[test]
+    fn lookup_finds_the_only_crossing_of_a_time_or_fails() {
+        for code in 0..4u64.pow(6) {
+            let times = Vec::from_iter((0..6).map(|index| 1 + (code >> (2 * index) & 3)));
+            let mut corrections = ClockCorrections::default();
+            for (lsn, pair) in (2..).zip(times.windows(2)) {
+                corrections.add_commit(lsn, pair[1], pair[0]);
+            }
+            for time_ms in 0..=4 {
+                let earlier_count = times.iter().take_while(|it| **it <= time_ms).count();
+                let is_unique = times[earlier_count..].iter().all(|it| *it > time_ms);
+                let lsns = corrections.find_ascending_lsns(time_ms, 4);
+                assert_eq!(lsns.is_ok(), is_unique, "{times:?} at {time_ms}");
+                assert!(lsns.is_err() || lsns.unwrap().contains(&(earlier_count as Lsn)));
+            }
+        }
+    }
+
+    #[test]
+    fn merged_corrections_keep_their_times_ambiguous() {
+        let mut corrections = ClockCorrections::default();
+        (1..=100).for_each(|lsn| corrections.add_commit(lsn, 10 * lsn, 10 * lsn + 5));
+        assert_eq!(corrections.corrections.len(), MAX_CLOCK_CORRECTION_COUNT);
+        assert!((1..=100).all(|lsn| corrections.find_ascending_lsns(10 * lsn, 2000).is_err()));
+        assert_eq!(corrections.find_ascending_lsns(1000, 1000).unwrap(), 100..=Lsn::MAX);
     }
 }

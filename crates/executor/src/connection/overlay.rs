@@ -72,6 +72,18 @@ impl<S: PageSource> LayeredSource<S> {
         self.pending.take().map(|layer| (layer.pages, layer.version))
     }
 
+    /// If the script has changed no page, returns a change that stores page 0 again.
+    pub fn copy_first_page_if_unchanged(&mut self) -> Result<Option<DirtyPages>> {
+        if self.pending.is_some() {
+            return Ok(None);
+        }
+        let mut pages = DirtyPages::new(self.get_page_size(), self.begin_read()?.page_count);
+        let mut page = vec![0; self.get_page_size().as_usize()];
+        self.read_page(0, &mut page)?;
+        pages.insert_page(0, page.into())?;
+        Ok(Some(pages))
+    }
+
     /// Keeps `pages` for later scripts, and returns the resulting version.
     pub fn keep_changes(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
         let version = self.create_version();

@@ -211,7 +211,8 @@ pub async fn find_token_conflict(
     let keys = &KeyLookup::new(sequencer);
     for token_basis in bases {
         let TokenBasis { query_index: statement_index, basis } = token_basis;
-        let view = create_view(basis, &WriteView::default(), Vec::new());
+        let mut view = create_view(basis, &WriteView::default(), Vec::new());
+        view.is_of_token = true;
         let mut tables = if !token_basis.is_in_history(sequencer)? {
             let replace_rows = |(table, rowids): (&String, &RowidSet)| {
                 let fates = rowids.iter_ranges().map(|range| (range, RowFate::Replaced(Lsn::MAX)));

@@ -113,11 +113,13 @@ pub struct RowView {
     origins: Vec<RowOrigin>,
     /// The view may include the inserts up to this LSN, so only values decide about them.
     uncertain_lsn: Lsn,
+    /// Whether a read token has it, which has no values to tell a renumbered row from its own.
+    pub is_of_token: bool,
 }
 
 impl RowView {
     pub fn new(lsn: Option<Lsn>, origins: Vec<RowOrigin>, uncertain_lsn: Lsn) -> Self {
-        Self { lsn, origins, uncertain_lsn }
+        Self { lsn, origins, uncertain_lsn, is_of_token: false }
     }
 
     /// Returns the fate of all rows at the head, if no lookup is needed.
@@ -149,7 +151,7 @@ impl RowView {
             return Ok(rowids.iter_ranges().map(|range| (range, RowFate::Rewritten)).collect());
         };
         let lineage = self.trace_lineage(keys, table, view_lsn).await?;
-        let mut fates = lineage.find_fates(keys, rowids).await?;
+        let mut fates = self.find_lineage_fates(keys, &lineage, rowids).await?;
         let mut changed = RowidSet::from_iter(fates.iter().map(|(range, _)| range.clone()));
         if changed.is_empty() {
             return Ok(fates);
@@ -171,7 +173,7 @@ impl RowView {
                 fates.remove(range);
             }
             let lineage = self.trace_lineage(keys, table, lsn).await?;
-            fates.extend(lineage.find_fates(keys, &rowids).await?);
+            fates.extend(self.find_lineage_fates(keys, &lineage, &rowids).await?);
         }
         let weaken_fate = |(range, fate)| match fate {
             RowFate::Replaced(lsn) if lsn <= self.uncertain_lsn => {
@@ -180,6 +182,25 @@ impl RowView {
             _ => (range, fate),
         };
         Ok(fates.into_iter().map(weaken_fate).collect())
+    }
+
+    /// Like [`TableLineage::find_fates`]. For a token, a row that may be renumbered counts as replaced.
+    async fn find_lineage_fates(
+        &self,
+        keys: &KeyLookup<'_>,
+        lineage: &TableLineage,
+        rowids: &RowidSet,
+    ) -> Result<FateMap> {
+        let fates = lineage.find_fates(keys, rowids).await?;
+        if !(self.is_of_token && lineage.may_be_renumbered()) {
+            return Ok(fates);
+        }
+        let head_lsn = keys.sequencer.get_head().snapshot.id.lsn;
+        let replace_row = |(range, fate)| match fate {
+            RowFate::Replaced(_) => (range, fate),
+            _ => (range, RowFate::Replaced(head_lsn)),
+        };
+        Ok(fates.into_iter().map(replace_row).collect())
     }
 
     /// Returns the fates of those `rowids` of `table` that the view may have from an own write without

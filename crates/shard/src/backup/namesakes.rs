@@ -51,24 +51,28 @@ impl NameUses {
     }
 }
 
-async fn read_checkpoint(point: &impl NewestPoint, shard_id: u32) -> Result<Option<Checkpoint>> {
+pub(super) async fn read_checkpoint(
+    point: &impl NewestPoint,
+    shard_id: u32,
+) -> Result<Option<Checkpoint>> {
     let Some(state) = point.read_state(shard_id).await? else { return Ok(None) };
     Checkpoint::decode(&state).await.map(Some)
 }
 
 /// Updates the refused tokens and the retired names of `restored`, a state of the shard `shard_id`.
+/// `newest` is that shard's state in `point`.
 pub(super) async fn add_later_namesakes(
     restored: &mut Checkpoint,
+    newest: &Checkpoint,
     shard_id: u32,
     point: &impl NewestPoint,
 ) -> Result<()> {
-    let Some(newest) = read_checkpoint(point, shard_id).await? else { return Ok(()) };
     let mut volumes_by_name = BTreeMap::<&str, Vec<&Volume>>::new();
     for volume in &newest.volumes {
         volumes_by_name.entry(&volume.name).or_default().push(volume);
     }
     let capture_time_ms = restored.header.time.wall_ms.max(point.get_restored_time_ms(shard_id));
-    let mut uses_by_shard = BTreeMap::from([(shard_id, NameUses::collect(&newest))]);
+    let mut uses_by_shard = BTreeMap::from([(shard_id, NameUses::collect(newest))]);
     for volume in restored.volumes.iter_mut().map(Arc::make_mut) {
         let namesakes = volumes_by_name.get(&*volume.name).map_or(&[][..], Vec::as_slice);
         let later = namesakes.iter().find(|it| it.has_had_id(volume.head.snapshot.volume_id));
@@ -91,7 +95,7 @@ pub(super) async fn add_later_namesakes(
             volume.lineage.inherit_tokens(Some(retired_name));
         }
     }
-    retire_lost_names(restored, &newest, |name| point.find_home_shard(name) == shard_id);
+    retire_lost_names(restored, newest, |name| point.find_home_shard(name) == shard_id);
     Ok(())
 }
 
@@ -105,6 +109,10 @@ fn retire_lost_names(
         BTreeSet::from_iter(restored.volumes.iter().map(|it| it.head.snapshot.volume_id));
     let header = &mut restored.header;
     header.retired_names.extend(newest.header.retired_names.clone());
+    // A deletion below the lineage's cluster version has retired no name.
+    let deleted = newest.volumes.iter().filter(|it| it.deletion.is_some());
+    let deleted_names = deleted.map(|it| Digest::hash_bytes(it.name.as_bytes()));
+    header.add_deleted_names(newest.header.iter_deleted_names().chain(deleted_names));
     for volume in newest.volumes.iter().filter(|it| it.is_named() && is_home(&it.name)) {
         if !restored_ids.contains(&volume.head.snapshot.volume_id) {
             header.retire_name(

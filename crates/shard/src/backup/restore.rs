@@ -16,7 +16,7 @@ use lazypage_layers::{FallbackStorage, ObjectId, StoredObject, create_object};
 use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
-use super::namesakes::{NewestPoint, add_later_namesakes};
+use super::namesakes::{NewestPoint, add_later_namesakes, read_checkpoint};
 use crate::{
     CopyLimiter, Shard,
     background::list_layer_objects,
@@ -68,8 +68,12 @@ impl Shard {
         let source = (checkpoint.header.generation)
             .ok_or_else(|| error!(Corrupt, "the state of shard {} has no generation", self.id))?;
         check_shard_count(source.shard_count, self.config.shard_count)?;
+        // The backup expires only objects below the generation of the cluster that continues it.
+        let later = read_checkpoint(newest, self.id).await?;
+        let later_generation = later.as_ref().and_then(|it| it.header.generation);
+        let last_generation = source.current.max(later_generation.map_or(0, |it| it.current));
         let generation =
-            own.current.max(source.current) + 2 + own.current % GENERATION_OFFSET_COUNT;
+            own.current.max(last_generation) + 2 + own.current % GENERATION_OFFSET_COUNT;
         let state_digest = Digest::hash_bytes(state);
         self.propose_in_term(term, Operation::BeginRestore { generation, state_digest }).await?;
         if self.lock_state().header.rebuild_report.is_some() {
@@ -79,8 +83,8 @@ impl Shard {
         let current = self.ensure_generation(term).await?.current - 1;
         checkpoint.header.generation =
             Some(Generation { current, oldest_owned: 0, id_nonce: None, ..source });
-        if self.has_cluster_version(LINEAGE_CLUSTER_VERSION) {
-            add_later_namesakes(&mut checkpoint, self.id, newest).await?;
+        if let Some(later) = later.filter(|_| self.has_cluster_version(LINEAGE_CLUSTER_VERSION)) {
+            add_later_namesakes(&mut checkpoint, &later, self.id, newest).await?;
         }
         let lease_ms = convert_to_millis(self.config.lease_duration);
         let lease_deadline_ms = checkpoint.header.time.clock_ms.saturating_add(lease_ms);

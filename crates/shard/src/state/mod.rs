@@ -115,6 +115,11 @@ impl ShardHeader {
         self.adopted_ids.iter().copied().chain(reported.map(|volume| volume.id))
     }
 
+    /// Records `digests` as the most recently deleted names.
+    pub fn add_deleted_names(&mut self, digests: impl Iterator<Item = Digest>) {
+        digests.for_each(|digest| self.deleted_names.insert_id(digest, ()));
+    }
+
     /// Iterates over the digests of the deleted names, oldest first.
     pub fn iter_deleted_names(&self) -> impl Iterator<Item = Digest> {
         self.deleted_names.iter_ids().copied()

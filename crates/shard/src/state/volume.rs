@@ -25,7 +25,7 @@ use super::{
 use crate::{
     VolumeHead,
     command::{StoredChunk, Timestamp, UploadKey, VolumeOperation, Write},
-    snapshot_times::order_commit_time,
+    snapshot_times::{ClockCorrections, order_commit_time},
 };
 
 /// The limit on the unfinished uploads of one volume. Any commit ends those on older bases.
@@ -81,6 +81,8 @@ pub(crate) struct Volume {
     pub lineage: Lineage,
     /// The Unix time of the last commit with [`Write::keeps_time_order`], or 0.
     pub last_commit_time_ms: u64,
+    /// Of the commits with [`Write::keeps_time_order`].
+    pub clock_corrections: ClockCorrections,
     /// This replica's cache of the head, from its first read on. It is not replicated, and no
     /// command's result depends on it.
     #[serde(skip)]
@@ -417,6 +419,11 @@ impl Volume {
             if write.keeps_time_order {
                 let time_ms = &mut entry.record.time_ms;
                 *time_ms = order_commit_time(*time_ms, self.last_commit_time_ms);
+                self.clock_corrections.add_commit(
+                    commit.id.lsn,
+                    *time_ms,
+                    self.last_commit_time_ms,
+                );
                 self.last_commit_time_ms = *time_ms;
             }
             self.head.snapshot =

@@ -98,6 +98,12 @@ impl TableLineage {
         !self.foreign_tables.is_empty()
     }
 
+    /// Returns whether a VACUUM or a rebuild of the table may have given its rowids to other rows.
+    pub fn may_be_renumbered(&self) -> bool {
+        let is_rewritten = |member: &LineageMember| member.lsns.rewritten_table > self.since;
+        self.members.iter().any(|member| member.arrival_lsn.is_some() || is_rewritten(member))
+    }
+
     /// Returns the fates of `rowids`.
     pub async fn find_fates(&self, source: &impl KeySource, rowids: &RowidSet) -> Result<FateMap> {
         let assign_to_all = |fate| rowids.iter_ranges().map(|range| (range, fate)).collect();
