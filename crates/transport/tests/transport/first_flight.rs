@@ -1,7 +1,5 @@
 //! Requests in a connection's first flight, and the hints that make them possible.
 
-use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,10 +21,6 @@ use crate::support::*;
 
 /// How long a test waits for something that must not happen.
 const QUIET_PERIOD: Duration = Duration::from_millis(1500);
-/// The shortest timer of a first flight. A thread that waits this long for a processor can split a flight
-/// or miss a copy's deadline. The reply then needs the handshake, which a [`Relay`] never lets through.
-const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(10);
-const CASE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Stands between one client socket and a node. Of the client's datagrams it passes only the first
 /// flight and its copies, so the node never completes the handshake or learns the address.
@@ -104,38 +98,6 @@ async fn run_write(transport: &NativeTransport, upload_bytes: usize, reply_bytes
     run_call(transport, build_write_envelope(upload_bytes, reply_bytes), reply_bytes).await.unwrap()
 }
 
-/// Returns for how long each thread of this process has waited for a processor. It is empty without Linux.
-fn read_scheduling_delays() -> BTreeMap<OsString, Duration> {
-    let read_delay = |entry: std::fs::DirEntry| {
-        let text = std::fs::read_to_string(entry.path().join("schedstat")).ok()?;
-        Some((entry.file_name(), Duration::from_nanos(text.split(' ').nth(1)?.parse().ok()?)))
-    };
-    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    entries.filter_map(read_delay).collect()
-}
-
-/// Runs `cases` concurrently, and returns those for which `run_case` is false. A round in which the kernel
-/// has delayed a thread by [`MAX_SCHEDULING_DELAY`] decides no failure, unless it is the third.
-async fn list_failed_cases<T: Copy>(
-    mut cases: Vec<T>,
-    run_case: impl AsyncFn(T) -> bool,
-) -> Vec<T> {
-    for _ in 0..3 {
-        let initial_delays = read_scheduling_delays();
-        let mut results =
-            futures::future::join_all(cases.iter().map(|it| run_case(*it))).await.into_iter();
-        cases.retain(|_| results.next() == Some(false));
-        let is_delayed = read_scheduling_delays().iter().any(|(thread_id, delay)| {
-            *delay
-                >= initial_delays.get(thread_id).copied().unwrap_or_default() + MAX_SCHEDULING_DELAY
-        });
-        if !is_delayed {
-            break;
-        }
-    }
-    cases
-}
-
 fn count_requests(cluster: &TestCluster) -> Vec<usize> {
     cluster.handlers.iter().map(|handler| handler.started_count.load(SeqCst)).collect()
 }
@@ -151,11 +113,12 @@ async fn reply_needs_only_the_first_flight_whichever_datagram_is_lost() {
         let transport = relay.create_transport(&cluster, 0, &hints).await;
         let envelope = build_write_envelope(upload_bytes, reply_bytes);
         let call = run_call(&transport, envelope, reply_bytes);
-        let result = tokio::time::timeout(CASE_TIMEOUT, call).await;
+        let result = tokio::time::timeout(Duration::from_secs(20), call).await;
         relay.assert_amplification_limit();
-        matches!(result, Ok(Ok(())))
+        (!matches!(result, Ok(Ok(())))).then_some((lost_indexes, upload_bytes, reply_bytes))
     };
-    assert_eq!(list_failed_cases(cases.collect(), run_case).await, []);
+    let failures = futures::future::join_all(cases.map(run_case)).await;
+    assert_eq!(failures.into_iter().flatten().collect::<Vec<_>>(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -180,9 +143,9 @@ async fn start_of_a_long_reply_needs_only_the_first_flight_whichever_datagram_is
         let transport = relay.create_transport(&cluster, 0, &hints).await;
         let envelope = build_write_envelope(1, 100_000);
         let mut frames = transport.start_call(envelope, CallOptions::new(LONG_TIMEOUT));
-        matches!(tokio::time::timeout(CASE_TIMEOUT, frames.next()).await, Ok(Some(Ok(_))))
+        frames.next().await.unwrap().unwrap();
     };
-    assert_eq!(list_failed_cases((0..4).collect(), run_case).await, [0_usize; 0]);
+    futures::future::join_all((0..4).map(run_case)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
