@@ -14,3 +14,5 @@ purged rows included.
 **Not covered.** A cluster that has copied objects to the target, but has never added a point, is not known to the restore.
 
 **Test.** `security/second_restore_leaves_purged_rows_in_backup`, whose three attempts miss the bug with a probability of 1/8.
+
+**Also fixed.** The same order of generations let the expiry of the second cluster's `backup run` delete the third cluster's new objects before its first point.

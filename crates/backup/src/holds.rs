@@ -82,6 +82,12 @@ impl Repository {
         }
     }
 
+    /// Overwrites the hold of `hold.cluster_id`.
+    pub(crate) async fn replace_hold(&self, hold: &Hold) -> Result<()> {
+        self.overwrite_record(&get_hold_path(hold.cluster_id), hold).await?;
+        self.sync_prefixes(vec!["holds".to_owned()]).await
+    }
+
     /// Lets the expiry delete what only the cluster `cluster_id` needed.
     pub async fn release_hold(&self, cluster_id: Digest) -> Result<()> {
         self.delete_paths(vec![get_hold_path(cluster_id)]).await

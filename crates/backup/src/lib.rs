@@ -14,6 +14,7 @@
 //! - A point's sequence is above every one that its writer has listed before its captures, and no other
 //!   point has it (`point_log`). So concurrent writers add points in the order of the cluster's history.
 //! - A point whose record is damaged is skipped, and stays until it would have expired (`expiry`).
+//! - A damaged state costs a restore only that shard's newer commits, or its volumes (`damaged_states`).
 //! - A listing has every file, or fails (`directory`).
 //! - An object is deleted only if the remaining points prove that none of them, and no later one,
 //!   refers to it (`expiry`).
@@ -22,6 +23,8 @@
 #![warn(missing_docs)]
 
 mod copier;
+mod coverage;
+mod damaged_states;
 mod directory;
 mod expiry;
 mod holds;

@@ -37,7 +37,7 @@ pub struct RestorePoint {
 pub(crate) struct ShardEntry {
     /// The state has every commit from before this time.
     pub time_ms: u64,
-    /// The blob with a whole state.
+    /// The blob with a whole state. In a hold, an empty name stands for a state without volumes.
     pub base: String,
     /// The blob with the difference from `base`.
     pub delta: Option<String>,
@@ -45,6 +45,21 @@ pub(crate) struct ShardEntry {
     pub delta_budget_bytes: u64,
     pub volume_count: u64,
     pub last_purged_id: Option<VolumeId>,
+}
+
+impl ShardEntry {
+    /// Returns the entry of a shard that is restored without volumes.
+    pub fn build_empty(time_ms: u64) -> Self {
+        Self { time_ms, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.base.is_empty()
+    }
+
+    pub fn iter_blob_names(&self) -> impl Iterator<Item = &String> {
+        self.delta.iter().chain([&self.base]).filter(|name| !name.is_empty())
+    }
 }
 
 impl RestorePoint {
@@ -64,8 +79,12 @@ impl RestorePoint {
     }
 
     pub(crate) fn iter_blob_names(&self) -> impl Iterator<Item = &String> {
-        let states = self.shards.iter().flat_map(|shard| shard.delta.iter().chain([&shard.base]));
-        states.chain([&self.revocations])
+        self.shards.iter().flat_map(ShardEntry::iter_blob_names).chain([&self.revocations])
+    }
+
+    /// Returns the shards of a held point that have no intact state, and are restored without volumes.
+    pub fn list_lost_shards(&self) -> Vec<u32> {
+        (0..).zip(&self.shards).filter(|(_, entry)| entry.is_empty()).map(|(id, _)| id).collect()
     }
 
     /// Returns whether a volume was purged between this point and `next`.

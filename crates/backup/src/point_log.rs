@@ -189,11 +189,19 @@ impl Repository {
         }
         self.create_unique(&format!("{path}{MARKER_SUFFIX}"), MARKER_CONTENT.into()).await?;
         let listing = self.list_points().await?;
+        Ok(self.are_later_claims_continuous(&listing, point).await?
+            && listing.contains_point(point))
+    }
+
+    /// Returns whether no claim of `listing` above `point` may have an older state than `point`.
+    pub(crate) async fn are_later_claims_continuous(
+        &self,
+        listing: &PointListing,
+        point: &RestorePoint,
+    ) -> Result<bool> {
         let (later_claims, damaged_paths) =
             self.read_points(listing.list_claims_above(point.sequence)).await?;
-        Ok(listing.contains_point(point)
-            && damaged_paths.is_empty()
-            && !later_claims.iter().any(|it| it.is_discontinuous))
+        Ok(damaged_paths.is_empty() && !later_claims.iter().any(|it| it.is_discontinuous))
     }
 
     /// Deletes every claim and marker of `listing` but those of the claims at the paths `retained`.

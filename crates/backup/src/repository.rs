@@ -1,7 +1,7 @@
 //! Reads and writes the objects, blobs and records of one backup.
 //!
-//! No put replaces intact content. Some servers store an empty object if the writer dies before the body
-//! of its put, so a repeated put of the same bytes could destroy them.
+//! No put replaces intact content, except a hold before its cluster serves. Some servers store an empty
+//! object if the writer dies before the body of its put, so a repeated put of the same bytes could destroy them.
 
 use std::{collections::BTreeSet, error::Error as _, io, ops::Range, path::PathBuf, sync::Arc};
 
@@ -12,7 +12,7 @@ use lazypage_core::{
     format::{Input, encode_value},
 };
 use lazypage_layers::{ObjectId, StoredObject, create_object};
-use lazypage_shard::{CaptureSummary, CopyLimiter};
+use lazypage_shard::{CaptureSummary, CopyLimiter, build_empty_state};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, UpdateVersion,
     path::Path,
@@ -80,6 +80,12 @@ pub(crate) fn parse_blob_sequence(name: &str) -> Option<u64> {
 pub(crate) fn decode_value<T: DeserializeOwned>(name: &str, encoded: &[u8]) -> Result<T> {
     (Input::Record.decode_value(encoded))
         .map_err(|cause| Error::from_decode_error(ErrorKind::Corrupt, name, cause))
+}
+
+fn encode_record(value: &impl Serialize) -> Bytes {
+    let mut content = [&[RECORD_VERSION][..], &encode_value(value)].concat();
+    content.extend(Digest::hash_bytes(&content).0);
+    content.into()
 }
 
 pub(crate) fn decode_record<T: DeserializeOwned>(path: &str, content: &[u8]) -> Result<T> {
@@ -171,12 +177,16 @@ impl Repository {
 
     /// Stores a version byte, `value` and a digest. Returns `false` if `path` has another record.
     pub(crate) async fn create_record(&self, path: &str, value: &impl Serialize) -> Result<bool> {
-        let mut content = [&[RECORD_VERSION][..], &encode_value(value)].concat();
-        content.extend(Digest::hash_bytes(&content).0);
-        match self.create_file(path, content.into()).await {
+        match self.create_file(path, encode_record(value)).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             result => result.map(|()| true).map_err(convert_storage_error),
         }
+    }
+
+    pub(crate) async fn overwrite_record(&self, path: &str, value: &impl Serialize) -> Result<()> {
+        let (path, payload) = (Path::from(path), PutPayload::from(encode_record(value)));
+        let result = run_put(|| self.store.put(&path, payload.clone())).await;
+        result.map(drop).map_err(convert_storage_error)
     }
 
     pub(crate) async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
@@ -197,7 +207,7 @@ impl Repository {
         Ok(name)
     }
 
-    async fn read_blob(&self, name: &str) -> Result<Bytes> {
+    pub(crate) async fn read_blob(&self, name: &str) -> Result<Bytes> {
         let content = self.read_file(name).await?;
         let is_intact = |content: &Bytes| name.ends_with(&Digest::hash_bytes(content).to_string());
         content
@@ -223,6 +233,11 @@ impl Repository {
     pub async fn read_state(&self, point: &RestorePoint, shard_id: u32) -> Result<Bytes> {
         let entry = (point.shards.get(shard_id as usize))
             .ok_or_else(|| error!(InvalidArgument, "the backup has no shard {shard_id}"))?;
+        if entry.is_empty()
+            && let Some(other) = point.shards.iter().find(|other| !other.is_empty())
+        {
+            return build_empty_state(&self.read_base_and_state(other).await?.1).await;
+        }
         Ok(self.read_base_and_state(entry).await?.1)
     }
 
@@ -232,18 +247,21 @@ impl Repository {
         point: &RestorePoint,
         shard_id: u32,
     ) -> Result<Option<Bytes>> {
-        let mut time_ms = u64::MAX;
-        while let Some(later) =
-            self.find_point(time_ms).await?.filter(|it| it.sequence > point.sequence)
-        {
+        let is_later = |other: &RestorePoint| other.sequence > point.sequence;
+        let mut candidate = self.find_point(u64::MAX).await?.filter(is_later);
+        let mut damaged_names = BTreeSet::new();
+        while let Some(later) = candidate {
             match self.read_state(&later, shard_id).await {
                 Err(error) if error.kind == ErrorKind::Corrupt => {
-                    // A running backup may have expired the point meanwhile.
-                    if self.list_points().await?.contains_point(&later) {
+                    let (mut points, _) = self.read_all_points().await?;
+                    // Otherwise a running backup has expired the point meanwhile.
+                    if points.contains(&later) {
                         tracing::warn!(%error, "using the volume names of an earlier restore point");
-                        let Some(earlier_ms) = later.created_at_ms.checked_sub(1) else { break };
-                        time_ms = earlier_ms;
+                        points.retain(|it| it.sequence < later.sequence);
                     }
+                    points.retain(is_later);
+                    let search = self.find_intact_state(&points, shard_id, &mut damaged_names);
+                    candidate = search.await?.cloned();
                 }
                 state => return state.map(Some),
             }
@@ -258,7 +276,7 @@ impl Repository {
 
     /// Returns the devices in the lists that were stored for the damaged points of `search`.
     ///
-    /// Such a point has one of those lists, or that of the intact point before it.
+    /// Such a point has one of those lists, or in release 0.4.0 that of the intact point before it.
     async fn read_unreferenced_revocations(&self, search: &PointSearch) -> Result<Vec<String>> {
         let mut devices = Vec::new();
         if search.damaged_paths.is_empty() {
@@ -278,11 +296,18 @@ impl Repository {
     }
 
     /// Returns the devices that were revoked at the newest restore point. If its record is damaged, those
-    /// are all that it may have listed. With `allow_damaged`, it uses the newest point whose list is intact.
-    pub async fn read_newest_revocations(&self, allow_damaged: bool) -> Result<Vec<String>> {
+    /// are all that it may have listed. With `allow_damaged`, it uses the newest point whose list is intact,
+    /// and returns `None` if there is none.
+    pub async fn read_newest_revocations(
+        &self,
+        allow_damaged: bool,
+    ) -> Result<Option<Vec<String>>> {
         let mut time_ms = u64::MAX;
         loop {
             let search = self.search_points(time_ms).await?;
+            if search.point.is_none() && time_ms < u64::MAX {
+                return Ok(None);
+            }
             let point = search.point.as_ref().ok_or_else(|| {
                 error!(SnapshotNotFound, "the backup has no intact restore point")
             })?;
@@ -297,7 +322,7 @@ impl Repository {
                 Ok::<_, Error>(Vec::from_iter(devices))
             };
             let error = match read_devices.await {
-                Ok(devices) => return Ok(devices),
+                Ok(devices) => return Ok(Some(devices)),
                 Err(error) if error.kind == ErrorKind::Corrupt => error,
                 Err(error) => return Err(error),
             };
@@ -308,7 +333,11 @@ impl Repository {
                     bail!(Corrupt, "{}; {advice}", error.message);
                 }
                 tracing::warn!(%error, "using the revocations of an earlier restore point");
-                time_ms = point.created_at_ms - 1;
+                // The points of release 0.4.0 share an unchanged list.
+                let (points, _) = self.read_all_points().await?;
+                let sharing_points = points.iter().filter(|it| it.revocations == point.revocations);
+                let times_ms = sharing_points.map(|it| it.created_at_ms);
+                time_ms = times_ms.fold(point.created_at_ms, u64::min).max(1) - 1;
             }
         }
     }
@@ -332,6 +361,15 @@ impl Repository {
         verified_objects: &mut BTreeSet<StoredObject>,
     ) -> Result<()> {
         self.read_revoked_devices(point).await?;
+        self.verify_point_objects(point, verified_objects).await
+    }
+
+    /// Like [`Self::verify_point`], without the revocations.
+    pub async fn verify_point_objects(
+        &self,
+        point: &RestorePoint,
+        verified_objects: &mut BTreeSet<StoredObject>,
+    ) -> Result<()> {
         let mut objects = self.read_point_objects(point).await?.referenced;
         objects.retain(|object| !verified_objects.contains(object));
         let limiter = &CopyLimiter::new(VERIFICATION_UNIT_COUNT);

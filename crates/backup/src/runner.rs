@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     ClusterSource, Repository, RestorePoint,
     copier::{Capture, Copier},
+    coverage::Coverage,
     expiry::{Expiry, RetentionRule},
     point::{PointObjects, ShardEntry},
     repository::{READS_IN_FLIGHT, convert_join_error, get_objects_prefix, run_blocking},
@@ -39,6 +40,10 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
 
 /// Two writers that claim one sequence both give up, and start again at different times.
 const MAX_CONFLICT_DELAY: Duration = Duration::from_millis(500);
+
+/// The points share the blobs of an unchanged state, so a continuous backup verifies them after this many
+/// rounds. That is an hour at the default interval.
+const ROUNDS_PER_VERIFICATION: u32 = 180;
 
 /// The settings of [`run_backup`].
 #[derive(Clone, Copy, Debug)]
@@ -78,11 +83,14 @@ pub async fn run_backup(
     progress: Arc<BackupProgress>,
 ) -> Result<()> {
     let (mut has_initialized_retention, mut standby) = (false, Standby::default());
+    let mut coverage = None;
     loop {
         let run = async {
             let mut runner =
                 Runner::open(cluster.clone(), repository.clone(), options, progress.clone())
                     .await?;
+            let coverage =
+                coverage.get_or_insert_with(|| Coverage::new(runner.cluster, runner.next_sequence));
             let result = async {
                 if !has_initialized_retention {
                     runner.initialize_retention().await?;
@@ -95,6 +103,12 @@ pub async fn run_backup(
             if error.kind == ErrorKind::StaleSnapshot {
                 let own_point = (runner.cluster, runner.sequence);
                 drop(runner);
+                if options.interval.is_none()
+                    && let Some(point) = coverage.find_covering_point(&repository).await?
+                {
+                    progress.point_time_ms.store(point.get_time_ms(), Relaxed);
+                    return Ok(());
+                }
                 standby.wait_for_takeover(&repository, own_point, options, &progress).await?;
             } else if error.kind.is_transient()
                 && runner.free_space(has_initialized_retention).await
@@ -191,8 +205,6 @@ struct Runner {
     next_sequence: u64,
     /// Absent if there is no point, or if it is damaged.
     newest_objects: Option<PointObjects>,
-    /// The revoked devices of the last point that this runner has added, and their blob.
-    revocations: Option<(Vec<String>, String)>,
     copies: JoinSet<(usize, Result<Capture>)>,
     /// Holds at most one task.
     expiry_task: JoinSet<(Expiry, Result<bool>)>,
@@ -270,7 +282,6 @@ impl Runner {
             shards,
             sequence,
             next_sequence,
-            revocations: None,
             copies: JoinSet::new(),
             expiry_task: JoinSet::new(),
         })
@@ -314,6 +325,7 @@ impl Runner {
             self.start_expiry(Expiry::default());
             return self.wait_for_expiry().await.map(drop);
         };
+        let mut round_index = 0;
         loop {
             let start_time = Instant::now();
             while let Some(joined) = self.copies.try_join_next() {
@@ -331,8 +343,26 @@ impl Runner {
             if let Ok(expiry) = timeout_at(Instant::now(), self.wait_for_expiry()).await {
                 self.start_expiry(expiry?);
             }
+            round_index = (round_index + 1) % ROUNDS_PER_VERIFICATION;
+            if round_index == 0 {
+                match self.are_states_intact().await {
+                    Ok(true) => {}
+                    // The next runner reports the damage, and stores whole states.
+                    Ok(false) => return Err(describe_stale_runner()),
+                    Err(error) => self.tolerate_error("verification", error)?,
+                }
+            }
             sleep_until(start_time + interval).await;
         }
+    }
+
+    async fn are_states_intact(&self) -> Result<bool> {
+        let repository = &self.copier.repository;
+        stream::iter(Vec::from_iter(self.shards.iter().map(|shard| shard.entry.clone())))
+            .map(|entry| async move { Ok(repository.find_damaged_blob(&entry).await?.is_none()) })
+            .buffer_unordered(READS_IN_FLIGHT)
+            .try_all(std::future::ready)
+            .await
     }
 
     /// A continuous backup goes on after a failure of one step, unless its token is refused.
@@ -407,11 +437,8 @@ impl Runner {
             .try_for_each_concurrent(READS_IN_FLIGHT, |shard| shard.store_state(&copier, sequence))
             .await?;
         let repository = &copier.repository;
-        let revocations = match self.revocations.take() {
-            Some((devices, name)) if devices == revoked_devices => name,
-            _ => repository.write_blob(sequence, encode_value(&revoked_devices)).await?,
-        };
-        self.revocations = Some((revoked_devices, revocations.clone()));
+        // Each point has its own list, so that one damaged file leaves those of the others.
+        let revocations = repository.write_blob(sequence, encode_value(&revoked_devices)).await?;
         // A listed object may come from a process that was killed before its fsync.
         repository.sync_prefixes(prefixes).await?;
         /// A change that is dated this far after both clocks had a wrong one, and dates no point.

@@ -52,6 +52,15 @@ impl CaptureSummary {
     }
 }
 
+/// Returns the encoding of a state without volumes, with the generation and the time of `other_state`,
+/// which is that of another shard of the same cluster.
+pub async fn build_empty_state(other_state: &[u8]) -> Result<Bytes> {
+    let other = Checkpoint::decode(other_state).await?.header;
+    let mut empty = Checkpoint { header: Default::default(), volumes: Vec::new() };
+    (empty.header.generation, empty.header.time) = (other.generation, other.time);
+    Ok(empty.encode().await)
+}
+
 pub(crate) fn collect_objects<'a>(
     volumes: impl Iterator<Item = &'a Volume>,
 ) -> BTreeSet<StoredObject> {

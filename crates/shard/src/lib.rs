@@ -57,7 +57,7 @@ mod volumes;
 mod writes;
 
 pub use background::{MissingObjects, RequestBudget};
-pub use backup::{CaptureSummary, CopyLimiter, NewestPoint};
+pub use backup::{CaptureSummary, CopyLimiter, NewestPoint, build_empty_state};
 pub use cache_pruning::run_cache_pruning;
 pub use command::encode_forced_recovery_command;
 pub use config::{ClusterVersionGate, ShardConfig, WallClock};

@@ -117,7 +117,10 @@ impl ShardHeader {
 
     /// Records `digests` as the most recently deleted names.
     pub fn add_deleted_names(&mut self, digests: impl Iterator<Item = Digest>) {
-        digests.for_each(|digest| self.deleted_names.insert_id(digest, ()));
+        // `insert_id` is linear, and there may be `MAX_TOMBSTONE_COUNT` digests.
+        let all_digests = Vec::from_iter(self.iter_deleted_names().chain(digests));
+        self.deleted_names = DeletedNames::default();
+        self.deleted_names.insert_older_ids(all_digests);
     }
 
     /// Iterates over the digests of the deleted names, oldest first.

@@ -1,10 +1,13 @@
 //! `backup restore` and `backup release`.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use lazypage_backup::{ClusterSource, PointSearch, Repository, SourceRecord};
+use lazypage_backup::{ClusterSource, PointSearch, Repository, RestorePoint, SourceRecord};
 use lazypage_client::{Client, admin::Admin};
 use lazypage_core::{
     Access, Digest, ErrorKind, error,
@@ -18,7 +21,7 @@ use super::{Cluster, CredentialArguments, warn_of_damaged_points};
 use crate::{
     commands::{credentials::load_admin_issuer, rebuild::run_rebuild, snapshot_choice::parse_time},
     context::GlobalArguments,
-    output::{Report, format_time},
+    output::{Report, describe_failure, format_time},
 };
 
 const TEMPORARY_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -48,9 +51,15 @@ pub struct RestoreArguments {
     /// Read every page of the backup first, and check its checksum
     #[arg(long)]
     verify: bool,
-    /// Also restore the volumes that lack an object; a read of a lost page fails. Also accept earlier revocations if the newest are damaged
+    /// Also restore the volumes that lack an object; a read of a lost page fails. Also accept earlier revocations, or an earlier or empty state of a shard, in place of damaged ones
     #[arg(long)]
     allow_damaged: bool,
+    /// Also revoke this device, as when the backup has no intact list; may be repeated
+    #[arg(long = "revoked-device", value_name = "NAME", requires = "allow_damaged")]
+    revoked_devices: Vec<String>,
+    /// Declare that no device was revoked, if the backup has no intact list
+    #[arg(long, conflicts_with = "revoked_devices", requires = "allow_damaged")]
+    no_revoked_devices: bool,
 }
 
 #[derive(Args)]
@@ -77,11 +86,11 @@ pub fn restore_cluster(
         runtime.block_on(repository.search_points(time_ms))?;
     warn_of_damaged_points(&damaged_paths);
     // `--at` selects the data. It does not undo a revocation.
-    let revoked_devices = runtime.block_on(repository.read_newest_revocations(allow_damaged))?;
+    let revoked_devices = runtime.block_on(collect_revoked_devices(&repository, arguments))?;
     let cluster = Cluster(connect_unrevoked_admin(global, &revoked_devices)?);
     let (identity, admin) = (cluster.identify_cluster()?, &cluster.0);
     admin.run_backup_step::<()>(BackupOperation::CheckRestore)?;
-    let point = runtime.block_on(repository.hold_point(
+    let mut point = runtime.block_on(repository.hold_point(
         identity.cluster_id,
         identity.shard_count,
         time_ms,
@@ -94,22 +103,93 @@ pub fn restore_cluster(
     let source = serde_json::to_string(&SourceRecord { location, hold_id: identity.cluster_id })?;
     // The revocations are stored before any rebuild can adopt a volume. Once a shard serves, storing
     // them again would undo a later `device restore`.
-    let is_serving = list_restore_stages(admin)?.contains(&RestoreStage::Serving);
+    let stages = list_restore_stages(admin)?;
+    let is_serving = stages.contains(&RestoreStage::Serving);
+    if allow_damaged && !is_serving {
+        let replacement = replace_damaged_states(&repository, identity.cluster_id, &point, &stages);
+        point = runtime.block_on(replacement)?;
+    }
     // `CheckRestore` has shown that the cluster owns its storage, so this only imports the revocations.
     admin.take_over_storage(false, Some(if is_serving { Vec::new() } else { revoked_devices }))?;
-    admin.run_backup_step::<()>(BackupOperation::StageRestore { source })?;
+    match admin.run_backup_step::<()>(BackupOperation::StageRestore { source }) {
+        Err(error) if error.kind == ErrorKind::Corrupt && !allow_damaged && !is_serving => {
+            let advice = "--allow-damaged restores an earlier state of that shard, or an empty one";
+            return Err(error!(Corrupt, "{}; {advice}", error.message).into());
+        }
+        result => drop(result?),
+    }
     let options = RebuildOptions { is_dry_run: false, skip_checksums: !verify, allow_damaged };
     let time = format_time(point.get_time_ms());
-    run_rebuild(admin, options, |counts| {
+    let mut report = run_rebuild(admin, options, |counts| {
         format!(
             "restored {counts}, with every commit from before {time}. The cluster reads from the \
              backup until it has copied their pages: run `lazypage backup release` to wait for that."
         )
-    })
-    .map(|mut report| {
-        report.json["time"] = json!(time);
-        report
-    })
+    })?;
+    report.json["time"] = json!(time);
+    // The rebuild verifies no volume that an earlier call has adopted.
+    if verify && is_serving && report.exit_code == 0 {
+        match runtime.block_on(repository.verify_point_objects(&point, &mut BTreeSet::new())) {
+            Err(error) if error.kind == ErrorKind::Corrupt && allow_damaged => {
+                eprintln!("warning: {}", error.message);
+            }
+            result => result?,
+        }
+    }
+    Ok(report_lost_shards(report, &point))
+}
+
+/// Returns the backup's newest revocations, and those of the command line.
+async fn collect_revoked_devices(
+    repository: &Repository,
+    arguments: &RestoreArguments,
+) -> Result<Vec<String>> {
+    let stored = repository.read_newest_revocations(arguments.allow_damaged).await?;
+    if stored.is_none() && arguments.revoked_devices.is_empty() && !arguments.no_revoked_devices {
+        let advice = "pass --revoked-device for each, or --no-revoked-devices";
+        let error = error!(Corrupt, "the backup has no intact list of revoked devices; {advice}");
+        return Err(error.into());
+    }
+    let devices = stored.into_iter().flatten().chain(arguments.revoked_devices.iter().cloned());
+    Ok(Vec::from_iter(BTreeSet::from_iter(devices)))
+}
+
+/// Replaces the damaged states of `point` for the shards that have not begun the restore, and returns the
+/// point that is held then.
+async fn replace_damaged_states(
+    repository: &Repository,
+    cluster_id: Digest,
+    point: &RestorePoint,
+    stages: &[RestoreStage],
+) -> Result<RestorePoint> {
+    let unstaged = (0..).zip(stages).filter(|(_, stage)| **stage == RestoreStage::NotStarted);
+    let shard_ids = Vec::from_iter(unstaged.map(|(shard_id, _)| shard_id));
+    let held = repository.replace_damaged_states(cluster_id, &shard_ids).await?;
+    for shard_id in shard_ids {
+        let time_ms = held.get_shard_time_ms(shard_id);
+        if time_ms != point.get_shard_time_ms(shard_id) {
+            let time = format_time(time_ms);
+            eprintln!("warning: the state of shard {shard_id} is damaged; using that of {time}");
+        }
+    }
+    Ok(held)
+}
+
+/// Makes `report` an error if a shard of `point` is restored without its volumes.
+fn report_lost_shards(mut report: Report, point: &RestorePoint) -> Report {
+    let shard_ids = point.list_lost_shards();
+    if !shard_ids.is_empty() {
+        let error = error!(
+            Corrupt,
+            "the backup has no intact state of shard(s) {shard_ids:?}, so their volumes are lost. \
+             The cluster serves the listed ones"
+        );
+        let failure = describe_failure(&error.into());
+        report.exit_code = failure.exit_code;
+        report.append_report(failure);
+    }
+    report.json["lost_shards"] = json!(shard_ids);
+    report
 }
 
 /// Returns the stage of each shard, or none for a cluster of release 0.4.0.
