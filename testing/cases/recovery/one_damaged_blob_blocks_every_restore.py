@@ -82,7 +82,9 @@ def check_restore(label: str, source: Path, expected_exit_code: int, *flags: str
     check_result(f"{label}: the flag is needed", result.returncode == 1, describe_exit(result))
     if flags:
         result = run_restore(source, "--allow-damaged")
-        check_result(f"{label}: {flags[0]} is needed", flags[0] in result.stdout + result.stderr, result)
+        check_result(
+            f"{label}: {flags[0]} is needed", flags[0] in result.stdout + result.stderr, result
+        )
     for attempt in ("first", "repeated"):
         result = run_restore(source, "--allow-damaged", *flags)
         is_expected = result.returncode == expected_exit_code
@@ -92,7 +94,9 @@ def check_restore(label: str, source: Path, expected_exit_code: int, *flags: str
     row_counts = read_row_counts()
     for name in sorted({*VOLUMES, *FORKS} - row_counts.keys()) if row_counts else []:
         result = run_lazypage("volume", "create", name)
-        check_result(f"{label}: {name} can be created", not result.returncode, describe_exit(result))
+        check_result(
+            f"{label}: {name} can be created", not result.returncode, describe_exit(result)
+        )
     result = run_lazypage("backup", "release", "--source", source.as_uri())
     check_result(f"{label}: the release", not result.returncode, describe_exit(result))
     result = run_backup(standby.create_path())

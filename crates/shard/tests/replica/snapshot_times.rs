@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{ErrorKind, Lsn, TransactionId};
-use lazypage_shard::{ClusterVersionGate, ShardConfig};
+use lazypage_shard::{ClusterVersionGate, ShardConfig, WallClock};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -91,8 +91,10 @@ async fn a_zero_retention_frees_periodic_snapshots_for_good() {
 async fn a_lookup_includes_no_later_commit_when_the_clock_moves_backwards() {
     for is_ordered in [true, false] {
         let cluster_version_gate = ClusterVersionGate(Arc::new(move |_| is_ordered));
-        let cluster =
-            TestShard::start(ShardConfig { cluster_version_gate, ..Default::default() }).await;
+        // The present is the time of the last commit.
+        let wall_clock = WallClock(Arc::new(|| 3 * DAY_MS));
+        let config = ShardConfig { cluster_version_gate, wall_clock, ..Default::default() };
+        let cluster = TestShard::start(config).await;
         let leader = cluster.wait_for_leader().await;
         let mut model = VolumeModel::create_volume(&leader, 1).await;
         let mut rng = StdRng::seed_from_u64(1);
