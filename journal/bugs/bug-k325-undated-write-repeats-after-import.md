@@ -46,6 +46,9 @@ The audit's wider proposal treats every import as a restore, and every reopened 
 Nearly every volume begins with an import, so the first write of each device that restarts before its first sync would need a force.
 Several cases have that sequence as their control. A limit of 7 days after the import would still refuse it in the week in which devices are set up.
 
+Correcting a device's clock that is behind at the sync was rejected too. It may have been right at the write and have been set back since, as after a reboot
+without a battery. The corrected time would then follow the import, and the write would be applied twice.
+
 Delaying an undated write until the node's clock has passed its time would make that time exact. But a device whose clock is a day ahead could not sync for a day.
 
 ## Limits

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It also copies the deleted names, and those of the deleted volumes.
 
 **Test.** `upgrade/restore_forgets_name_deleted_before_upgrade`.
+
+**Review.** Each inserted name searched all others, which is quadratic in up to 65,536 names. The names are now merged with a set.

@@ -181,7 +181,8 @@ impl Volume {
         };
         Lineage {
             earlier_histories: shared.map(convert).collect(),
-            imported_at_ms: self.get_import_time_ms(),
+            // The imported file is LSN 1.
+            imported_at_ms: self.get_import_time_ms().filter(|_| lsn > 0),
             is_declared_new: self.lineage.is_declared_new,
             ..Lineage::default()
         }
