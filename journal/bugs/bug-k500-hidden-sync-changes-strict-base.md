@@ -1,6 +1,6 @@
 # K500: after a `checked` write, a `strict` write overwrites a commit that the device never saw
 
-Status: fixed
+Status: partly fixed. An unrelated read still ends the protection.
 
 An independent test of a field application found it, in 3 of 3 runs. A device committed a `checked` write, read a counter, and wrote that value plus 1 in the
 default mode. Another device's earlier increment was lost, although the application had called no sync.
@@ -26,3 +26,11 @@ refusal needs no round trip.
 
 **Tests.** `writes/strict_write_overwrites_commit_behind_checked_write`, and `crates/cli/tests/client/hidden_syncs.rs`. The latter generates the order of a
 read, another device's commit and unrelated writes. It requires `StaleSnapshot` exactly if the read has missed the commit.
+
+**Why any read still counts.** The device cannot tell which earlier read a write is computed from. These were examined, and none was built:
+
+- Keep the seen snapshot until a requested sync. A program that reads the new value and then updates it would get a false conflict.
+- Advance it only for the tables that a read uses. That needs a snapshot, a lease and a replay for each table, and a write to two tables has no one view to run on. A read of another row would still end the protection.
+- Base each write on the tokens of all earlier reads. That is an edit. For a whole replica, one request's read would refuse the writes of all others (K767).
+
+`writes/k500_unrelated_read_ends_protection` is expected to fail.

@@ -1,6 +1,6 @@
 # K557: a connection reads another connection's write, which is then refused
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the server-side connectors, on release 0.4.0.
 
@@ -18,3 +18,7 @@ while another holds the write lock.
 **Cost.** The write transactions of connections that share a replica no longer overlap: at most one commits in each round trip. In Node.js, an ORM's read beside a write in flight runs on a thread. Background writes, and reads through the `Replica` itself, are not isolated: a screen shows its own write at once.
 
 **Test.** `python/connection_reads_refused_write_of_another`, `browser/k557_orm_reads_refused_write` and `extension/k557_connection_reads_awaited_commit`.
+
+**Remains.** A read through the `Replica` or an edit shows an awaited write, and `writes/k557_replica_reads_awaited_write` is expected to fail. P9 says that a read never silently omits one of the
+device's own writes, so such a read can only show the write or wait for its outcome. Waiting would block resident reads during an outage (K928). The same holds for a connection once the replica
+is offline. `set_isolated` and `confirmed_only` are the ways to omit it. An edit's token states the undecided value, so a save that relies on it conflicts after the refusal.

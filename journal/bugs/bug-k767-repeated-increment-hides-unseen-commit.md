@@ -38,7 +38,7 @@ So its rows count as seen. The ORM driver's option `hides_retry` only keeps its 
 earlier snapshot. The device keeps one more lease, and up to 32 MiB of scripts. If that lease has expired and a page is missing, the write gets `Conflict` once.
 An UPDATE of a value that only the RETURNING rows of a second run have shown gets `Conflict`.
 
-**Limits.** They are listed under K500. A row that was replaced by one with equal assigned columns before the hidden sync is not noticed.
+**Limits.** They are listed under K500 and K933.
 
 **Tests.** `browser/k767_repeated_increment_hides_unseen_commit`, the scenario `second-runs` in `bindings/node/tests/orm-scenarios.js`, and
 `checked_write_conflicts_exactly_if_it_overwrites_an_unseen_value`, which generates reads, second runs, own inserts and commits of another device.

@@ -1,6 +1,6 @@
 # K932: a hidden sync of another device's column migration causes a false conflict
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix of K767, which caused it. That fix stays, because it prevents a lost update.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** `find_difference` compares the digests of two recordings on different schemas. The server matches columns by name.
 
-**Not tried.** Running the seen view's recording in `Verify` mode, on the replica's view from before the write.
+**Fix.** If the two recordings differ and a table has other columns in them, the device replays the seen view's recording on its view from before the write.
+That uses the server's comparison. An unseen value in the added column still refuses a DELETE.
 
-**Test.** `writes/k932_added_column_conflicts_after_hidden_sync` fails.
+**Cost.** One more run, in that case only. If the replica moves during the write, the conflict stands.
+
+**Test.** `writes/k932_added_column_conflicts_after_hidden_sync`.

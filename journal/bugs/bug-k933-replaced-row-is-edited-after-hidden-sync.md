@@ -1,6 +1,6 @@
 # K933: after a hidden sync, a write edits the row that has replaced the one it read
 
-Status: open
+Status: fixed, up to the limits below
 
 **Found by** an independent test of the fix of K767. Release 0.4.0 has the fault too.
 
@@ -9,6 +9,14 @@ child, and an `INSERT ... SELECT` of a changed value. Each gets `Conflict` witho
 
 **Cause.** The seen view compares only changed values, and only for writes that can update or delete. The servers check a row's identity from the write's own snapshot on.
 
-**Not tried.** Sending the seen snapshot as the basis of the identity check.
+**Fix.** The write's row basis is the seen snapshot (`SeenSnapshot::set_row_basis`). Its origins are the own commits since then that may have inserted into the tables which it uses,
+so a row that the device has replaced itself stays editable. The protocol is unchanged.
 
-**Test.** `writes/k933_replaced_row_is_edited_after_hidden_sync` fails.
+**Rejected.**
+
+- Comparing whole rows on the device. Another device's edit of any other column would conflict.
+- Naming every own commit. A batch that reads once would upload up to 2,048 ids with each write.
+
+**Limits.** A basis names at most 64 commits, and then starts at the latest omitted one. `INSERT ... SELECT` still copies the current value, which overwrites nothing.
+
+**Test.** `writes/k933_replaced_row_is_edited_after_hidden_sync`.

@@ -13,7 +13,10 @@ The device had cancelled that one without a recording, so `theirs` could not end
 
 **Rejected.** Cancelling the id with the recording of the current view. Its conflict would not list the row, and a resolution could then commit it.
 
-**Limit.** The error still comes from the device if the write fails on the seen view, if that view's recording is incomplete, or offline. A repetition of that id can then commit.
-Queueing the offline write too was built. The check then outlasted the listing of a refusal, and refused the next edit in `browser/browser_sync_of_closed_tab_reports_refusal`.
+**Refusals by the device.** The error still comes from the device if the write fails on the seen view, if that view's recording is incomplete, or offline. The device then stores an unlisted
+cancellation of the id, as for a discard, and the next exchange makes the servers record `Conflict`. Offline, that entry answers a repetition. If the caller may have ended, as a closed tab,
+the listed refusal replaces the entry. Until that exchange, another replica can still commit the id, as it can after a discard.
 
-**Test.** `writes/k945_repeated_id_commits_after_unseen_commit`.
+**Failed attempt.** Queueing the offline write was built. The check then outlasted the listing of a refusal, and refused the next edit in `browser/browser_sync_of_closed_tab_reports_refusal`.
+
+**Tests.** `writes/k945_repeated_id_commits_after_unseen_commit` and `writes/k945_offline_repetition_commits_after_unseen_commit`.

@@ -44,6 +44,8 @@ pub struct ConnectionState {
     pub has_like_pragma: AtomicBool,
     /// Whether the trace has reported a CREATE or ALTER statement that calls a math function.
     pub may_have_created_math_index: AtomicBool,
+    /// Whether the extension is running [`TEMPORARY_OBJECTS_SQL`], which is no read of the application.
+    pub is_reading_settings: AtomicBool,
     /// Also has the temporary triggers, whose reads are just as unknown.
     pub temporary_view_names: Mutex<BTreeSet<String>>,
     /// The pragmas that are set to a value which a script cannot run with.
@@ -143,10 +145,16 @@ impl ConnectionState {
         let query_integer = |sql: &str| unsafe { self.query_integer(sql) };
         // SAFETY: guaranteed by the caller.
         let connection = unsafe { self.get_host_connection() };
+        let count_temporary_objects = || {
+            self.is_reading_settings.store(true, Ordering::Relaxed);
+            let count = query_integer(TEMPORARY_OBJECTS_SQL);
+            self.is_reading_settings.store(false, Ordering::Relaxed);
+            count
+        };
         // The pragma would open `temp`, which then counts as possibly having triggers.
         if connection.has_temporary_database()
             && query_integer("PRAGMA temp.schema_version")? != 0
-            && query_integer(TEMPORARY_OBJECTS_SQL)? > 0
+            && count_temporary_objects()? > 0
         {
             bail!(
                 SqlError,

@@ -20,11 +20,6 @@ pub struct WriteLock {
 pub struct WriteGuard(Arc<WriteLock>);
 
 impl WriteLock {
-    /// Returns whether a connection has a write transaction open.
-    pub fn is_held(&self) -> bool {
-        self.holder.lock().is_some()
-    }
-
     /// Waits for at most `timeout`. Returns `None` if `name_address` already holds the lock.
     pub fn acquire(
         self: &Arc<Self>,

@@ -10,7 +10,7 @@ use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
     PendingWrite, Replica, RunningQuery, Statistics, ViewInfo, WriteOptions, WriteResult,
-    pending_write::Submission, reader::PageReader,
+    engine::SeenMoveCount, pending_write::Submission, reader::PageReader,
 };
 
 /// Reads and writes pages of one snapshot, plus the device's queued writes.
@@ -29,6 +29,13 @@ pub struct PageTransaction {
     reader: PageReader,
     changes: Overlay,
     start_statistics: Statistics,
+    /// Whether it has read a page for the application.
+    has_read_page: bool,
+    /// See [`Self::set_reads_internal`].
+    are_reads_internal: bool,
+    /// What the application had seen when it began. The queries that prepare its commit must not
+    /// make an earlier foreign move count as seen.
+    seen_move_count: SeenMoveCount,
 }
 
 /// Fails if the servers would refuse the size of `script`, so that it could never be retried.
@@ -53,8 +60,20 @@ fn check_upload_limits(script: &Script) -> Result<()> {
 impl Replica {
     /// Makes the reply to each later write bring a snapshot, unless the replica has large pins. Once
     /// the replica has that, a transaction on raw pages can follow the write offline.
+    ///
+    /// Call it before each SQL write. Those syncs then do not hide a change to what the caller's SQLite has
+    /// read, in a transaction that is still open or from its own page cache.
     pub fn request_sync_with_all_writes(&self) {
-        self.engine.lock().request_sync_with_all_writes();
+        // The repetition of a refused write is checked against the snapshot that follows its refusal.
+        if !self.engine.lock().has_current_reads() {
+            self.engine.wait_for_arriving_sync();
+        }
+        let mut shared = self.engine.lock();
+        shared.request_sync_with_all_writes();
+        shared.assume_current_reads();
+        if let Some((snapshot, foreign_move_count)) = shared.open_read.take() {
+            shared.mark_snapshot_read(snapshot, foreign_move_count);
+        }
     }
 
     /// Waits briefly for that snapshot, which follows the outcome in the reply.
@@ -73,7 +92,8 @@ impl Replica {
         #[cfg(not(feature = "sql"))]
         let max_sequence = u64::MAX;
         let view = self.engine.open_page_view(max_sequence)?;
-        let changes = view.create_changes();
+        let (changes, seen_move_count) =
+            (view.create_changes(), self.engine.lock().seen_move_count);
         let reader = PageReader::new(self.engine.clone(), view, true);
         Ok(PageTransaction {
             requested_page_count: None,
@@ -84,6 +104,9 @@ impl Replica {
             reader,
             changes,
             start_statistics,
+            has_read_page: false,
+            are_reads_internal: false,
+            seen_move_count,
         })
     }
 }
@@ -109,6 +132,12 @@ impl PageTransaction {
         self.changes.get_page_count()
     }
 
+    /// States whether the application sees nothing of the following reads. They then do not count as its
+    /// last read, against which a write is checked after a sync that it has not requested.
+    pub fn set_reads_internal(&mut self, is_internal: bool) {
+        self.are_reads_internal = is_internal;
+    }
+
     /// Reads one page, fetching it if needed. Sequential reads fetch ahead.
     pub fn read_page(&mut self, index: PageIndex) -> Result<Vec<u8>> {
         let mut page = vec![0; self.get_page_size()];
@@ -130,6 +159,10 @@ impl PageTransaction {
         page: &mut [u8],
         describe_query: impl FnOnce() -> Option<RunningQuery>,
     ) -> Result<()> {
+        if !self.are_reads_internal && !std::mem::replace(&mut self.has_read_page, true) {
+            let view = &self.reader.view;
+            self.reader.engine.lock().open_read = Some((view.snapshot, view.foreign_move_count));
+        }
         let (page_count, page_bytes) = (self.get_page_count(), self.get_page_size());
         if index >= page_count {
             bail!(PageOutOfRange, "page {index} is not below the page count {page_count}");
@@ -276,7 +309,9 @@ impl PageTransaction {
             base_lsn: Some(self.reader.view.snapshot.id.lsn),
             identity: self.reader.view.identity,
             is_online,
-            seen_move_count: engine.lock().seen_move_count,
+            seen_move_count: (self.seen_move_count)
+                .filter(|&count| count < self.reader.view.foreign_move_count)
+                .or_else(|| engine.lock().seen_move_count),
             start_statistics: self.start_statistics,
             ..Submission::default()
         };
@@ -288,8 +323,9 @@ impl Drop for PageTransaction {
     fn drop(&mut self) {
         let mut shared = self.reader.engine.lock();
         shared.state.get_cache().get_working_set().learn_pages(&self.reader.touched, true);
+        shared.open_read.take_if(|read| self.has_read_page && read.0 == self.reader.view.snapshot);
         // A transaction that has ended with `StaleSnapshot` is no read of the current snapshot.
-        if !self.reader.touched.is_empty() && shared.seen_move_count.is_some() {
+        if self.has_read_page && shared.seen_move_count.is_some() {
             shared.mark_view_seen(&self.reader.view);
         }
     }

@@ -77,11 +77,14 @@ impl Engine {
         is_online: bool,
     ) -> Result<Option<PendingWrite>> {
         match self.lock().state.find_entry(id) {
-            Some(entry) if entry.state == EntryState::Discarding => {
+            Some(entry) if entry.state == EntryState::Discarding && !entry.is_local_conflict() => {
                 bail!(TransactionIdReused, "the write with the id {id} has been discarded");
             }
             Some(entry) if entry.digest != digest => {
                 bail!(TransactionIdReused, "the outbox has another write with the id {id}");
+            }
+            Some(entry) if entry.is_local_conflict() && !is_online => {
+                bail!(Conflict, "the device has already refused the write with the id {id}");
             }
             _ => {}
         }

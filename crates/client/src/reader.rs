@@ -168,15 +168,26 @@ impl PageReader {
     /// Fetches the pages of the leading part of `upcoming`. After a failure, misses fetch them.
     #[cfg(feature = "sql")]
     pub fn prefetch_upcoming(&mut self, upcoming: lazypage_replica::Upcoming) {
+        _ = self.try_prefetch_upcoming(upcoming, &mut Retry::new(&self.engine));
+    }
+
+    /// Like [`Self::prefetch_upcoming`], and returns the failure.
+    #[cfg(feature = "sql")]
+    pub fn try_prefetch_upcoming(
+        &mut self,
+        upcoming: lazypage_replica::Upcoming,
+        retry: &mut Retry,
+    ) -> Result<()> {
         let (engine, view) = (&self.engine, &self.view);
         let fetch = engine.start_fetches(|state, start_call| {
             let prelude_count = view.count_prelude_entries(state);
             self.planner.start_lookahead(state, upcoming, prelude_count, start_call)
         });
-        let Ok(Some(mut fetch)) = fetch else { return };
-        let mut retry = Retry::new(engine);
-        while let Ok(Some(_)) = engine.receive_pages(&mut fetch, &mut retry) {}
+        let Some(mut fetch) = fetch? else { return Ok(()) };
+        let frames = std::iter::from_fn(|| engine.receive_pages(&mut fetch, retry).transpose());
+        let result = frames.map(|pages| pages.map(drop)).collect();
         self.planner.finish_lookahead(fetch);
+        result
     }
 
     /// Reads a page of the view into `page`.

@@ -30,13 +30,13 @@ use lazypage_core::{
 
 pub use self::{
     exchange::TicketStatus,
+    seen_snapshot::SeenSnapshot,
     syncs::{SyncId, SyncOutcome},
 };
 use self::{
     exchange::{ExchangeCall, ReadPattern},
     lookup::LookupCall,
     page_staging::{PageCall, PageStaging},
-    seen_snapshot::SeenSnapshot,
     syncs::Syncs,
     trailing::TrailingCall,
     value_staging::{ValueCall, ValueStaging},
@@ -113,6 +113,8 @@ pub struct Device {
     tickets: BTreeMap<TransactionId, Ticket>,
     /// Whether the application has read since the replica was opened, and since its last conflict.
     has_current_reads: bool,
+    /// The snapshot and the count of foreign moves of a transaction on raw pages that does not count as a read yet.
+    pub open_read: Option<(SnapshotInfo, u64)>,
     seen_snapshot: Option<SeenSnapshot>,
     /// The ticket under whose reservation the last sync finished.
     granted_ticket: Option<u64>,
@@ -172,6 +174,7 @@ impl Device {
             window: WriteWindow::default(),
             tickets: BTreeMap::new(),
             has_current_reads: false,
+            open_read: None,
             seen_snapshot: None,
             granted_ticket: None,
             granted_duration: Duration::ZERO,

@@ -47,7 +47,8 @@ pub enum EntryState {
     /// The write cannot succeed from this replica, because of the error. Another copy may have
     /// committed it, so it has no outcome until the server has answered its cancellation.
     Cancelling(Error),
-    /// Like `Cancelling`, by the application's choice. The entry leaves once it is refused.
+    /// Like `Cancelling`, by the application's choice or after its call has failed. The entry leaves
+    /// once it is refused.
     Discarding,
     /// The write changed nothing in the snapshot `lsn`, which the replica has not reached.
     Unchanged { lsn: Lsn },
@@ -317,9 +318,15 @@ impl OutboxEntry {
     pub fn get_cancellation(&self) -> Option<ErrorKind> {
         match &self.state {
             EntryState::Cancelling(error) => Some(error.kind),
+            _ if self.is_local_conflict() => Some(ErrorKind::Conflict),
             EntryState::Discarding => Some(ErrorKind::Blocked),
             _ => None,
         }
+    }
+
+    /// Returns whether it is from [`crate::ReplicaState::store_local_conflict`]. A discard has `Script` mode.
+    pub fn is_local_conflict(&self) -> bool {
+        self.state == EntryState::Discarding && self.mode == WriteMode::Checked
     }
 
     /// Returns the snapshot that the entry made, if it is committed.

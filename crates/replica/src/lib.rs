@@ -58,7 +58,8 @@ pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;
 pub use dependencies::find_native_rowid;
 pub use device::{
-    Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,
+    Call, CallId, Device, SeenSnapshot, SyncId, SyncOutcome, Task, Ticket, TicketStatus,
+    describe_offline,
 };
 pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode};
 pub use failed_writes::{FailedWrite, is_rowid_known};

@@ -12,10 +12,11 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result, TransactionId, bail, error,
+    Digest, Error, ErrorKind, Outcome, Result, TransactionId, bail, error,
     limits::check_limit,
     script::{Script, ScriptAccesses, ShownRow},
     wire::MAX_STAGED_SCRIPT_BYTES,
+    wire::WriteRef,
 };
 
 use crate::{
@@ -239,6 +240,25 @@ impl ReplicaState {
         self.check_void_rows(&entry)?;
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
+    }
+
+    /// Stores an unlisted entry that makes the servers record `Conflict` for a write that the device has refused.
+    pub fn store_local_conflict(&mut self, reference: WriteRef, digest: Digest) -> Result<()> {
+        let entry_count = self.ledger.entries.get_count();
+        check_limit("the outbox's write count", entry_count + 1, MAX_ENTRY_COUNT)?;
+        let entry = OutboxEntry {
+            sequence: self.get_next_sequence(),
+            state: EntryState::Discarding,
+            ..OutboxEntry::new(reference, digest, WriteMode::Checked)
+        };
+        self.commit_changes(vec![Change::EntryStored(Box::new(entry))])
+    }
+
+    /// Removes the entry of [`Self::store_local_conflict`] for `id`, so that a listed refusal can replace it.
+    pub fn remove_local_conflict(&mut self, id: TransactionId) {
+        if self.find_entry(id).is_some_and(OutboxEntry::is_local_conflict) {
+            self.ledger.append_change(Change::EntryRemoved(id));
+        }
     }
 
     /// Handles pages that were built on writes that have failed since. To a server, their base may be

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -19,7 +20,7 @@ use lazypage_core::{
 use crate::{OutboxEntry, ReplicaState, WriteMode};
 
 /// How many of the latest entries are named, among those whose rows are not known one by one.
-const MAX_UNKEYED_ENTRY_COUNT: usize = 64;
+pub(crate) const MAX_UNKEYED_ENTRY_COUNT: usize = 64;
 
 /// The latest commits with new rows that have left the outbox. A sync can remove one while a
 /// transaction still runs on an older view that shows it.
@@ -57,6 +58,19 @@ pub(crate) fn add_own_write(basis: &mut RowBasis, id: TransactionId, rowids: Opt
     {
         origins.push(RowOrigin { source, rowids });
     }
+}
+
+/// Adds to `basis` the `Rows::sequential_rowids` of the own commit `id`.
+pub(crate) fn add_own_numbers(
+    basis: &mut RowBasis,
+    id: TransactionId,
+    numbers: &[(String, Range<i64>)],
+) {
+    let mut rowids = TableRowids::new();
+    for (table, range) in numbers.iter().filter(|it| !it.1.is_empty()) {
+        rowids.entry(table.clone()).or_default().insert_range(range.start..=range.end - 1);
+    }
+    add_own_write(basis, id, Some(rowids));
 }
 
 impl ReplicaState {
@@ -112,11 +126,7 @@ impl ReplicaState {
             else {
                 continue;
             };
-            let mut rowids = TableRowids::new();
-            for (table, range) in rows.sequential_rowids.iter().filter(|it| !it.1.is_empty()) {
-                rowids.entry(table.clone()).or_default().insert_range(range.start..=range.end - 1);
-            }
-            add_own_write(basis.get_or_insert_default(), entry.get_id(), Some(rowids));
+            add_own_numbers(basis.get_or_insert_default(), entry.get_id(), &rows.sequential_rowids);
         }
     }
 
@@ -130,8 +140,9 @@ impl ReplicaState {
         {
             return;
         }
-        // The commits since the view of a retried write may have followed it.
-        let view_lsn = find_view_lsn(script.basis.as_deref()).or(entry.reference.created_lsn);
+        // The commits since the view of a retried write may have followed it. A basis at the seen
+        // snapshot already names those before `created_lsn`.
+        let view_lsn = find_view_lsn(script.basis.as_deref()).max(entry.reference.created_lsn);
         let removed = self
             .ledger
             .entries

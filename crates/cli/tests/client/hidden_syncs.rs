@@ -227,3 +227,24 @@ fn write_that_lacks_pages_after_a_hidden_sync_is_checked_against_the_last_read()
         assert_eq!(result.err().map(|it| it.kind), is_changed.then_some(ErrorKind::Conflict));
     }
 }
+
+#[test]
+fn check_fetches_the_pages_of_all_own_writes_in_one_round_trip() {
+    let tables = ["part", "site", "job"];
+    let create_table =
+        |name| format!("CREATE TABLE {name} (value); INSERT INTO {name} VALUES (0);");
+    let volume = Volume::create(&(tables.map(create_table).concat() + SCHEMA_SQL));
+    let device = volume.create_device();
+    read_quantity(&device);
+    volume.commit_sql(VISIT_SQL);
+    let second_run =
+        WriteOptions { retry: true, hides_retry: true, ..create_options(WriteMode::Checked) };
+    for table in tables {
+        device.execute(&format!("UPDATE {table} SET value = 1"), &[], &second_run).unwrap();
+        device.wait_for_own_writes();
+    }
+    let options = create_options(WriteMode::Checked);
+    let result = device.execute("UPDATE job SET value = 2", &[], &options).unwrap();
+    // The other one commits the write.
+    assert_eq!(result.statistics.round_trips, 2);
+}

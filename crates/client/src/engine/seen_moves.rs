@@ -7,7 +7,7 @@
 //! its call, unless the write has a read token or runs again on request. `sql/seen_view.rs` checks
 //! a `checked` write.
 
-use lazypage_core::{Result, bail};
+use lazypage_core::{Result, bail, wire::SnapshotInfo};
 
 use super::Shared;
 use crate::view::View;
@@ -19,8 +19,13 @@ pub(crate) type SeenMoveCount = Option<u64>;
 impl Shared {
     /// Notes that the application has read `view`.
     pub fn mark_view_seen(&mut self, view: &View) {
-        self.seen_move_count = self.seen_move_count.max(Some(view.foreign_move_count));
-        self.mark_snapshot_seen(view.snapshot, view.foreign_move_count);
+        self.mark_snapshot_read(view.snapshot, view.foreign_move_count);
+    }
+
+    /// Notes that the application has read `snapshot`, which follows `foreign_move_count` foreign moves.
+    pub fn mark_snapshot_read(&mut self, snapshot: SnapshotInfo, foreign_move_count: u64) {
+        self.seen_move_count = self.seen_move_count.max(Some(foreign_move_count));
+        self.mark_snapshot_seen(snapshot, foreign_move_count);
         self.drop_outdated_seen_view();
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Attempt<'a> {
     pub final_read_token: Option<&'a Cell<Option<ReadToken>>>,
     /// The view and script of a local run that assumed a constraint to hold.
     pub unchecked_run: Cell<Option<(View, Arc<Script>)>>,
+    /// Whether the check against the seen view has refused it.
+    pub has_seen_view_conflict: Cell<bool>,
 }
 
 impl<'a> Attempt<'a> {
@@ -78,6 +80,7 @@ impl<'a> Attempt<'a> {
             seen_move_count,
             final_read_token: None,
             unchecked_run: Cell::default(),
+            has_seen_view_conflict: Cell::default(),
         }
     }
 
@@ -201,7 +204,9 @@ impl Replica {
         if attempt.mode == WriteMode::Checked {
             engine.lock().state.add_numbered_rows(&mut script.basis, u64::MAX);
         }
-        entry.set_script(Arc::new(script));
+        let mut script = Arc::new(script);
+        self.set_seen_row_basis(&mut script, &entry.accesses, None, attempt);
+        entry.set_script(script);
         let rows = Rows::create_unknown();
         let pending = engine
             .submit_entry(entry, Submission { identity, rows, ..attempt.create_submission() })
@@ -371,10 +376,14 @@ impl Replica {
             && attempt.is_online
             && (is_terminal_error(&error)
                 || matches!(error.kind, ErrorKind::Blocked | ErrorKind::StaleSnapshot));
-        match may_be_repetition {
-            true => self.fetch_earlier_success(attempt, digest)?.ok_or(error),
-            false => Err(error),
+        if may_be_repetition && let Some(pending) = self.fetch_earlier_success(attempt, digest)? {
+            return Ok(pending);
         }
+        // The conflict has ended that check, so a repetition of the id would pass.
+        if attempt.reference.is_supplied && attempt.has_seen_view_conflict.get() {
+            self.engine.update(|it| it.state.store_local_conflict(attempt.reference, digest))?;
+        }
+        Err(error)
     }
 
     /// Returns the handle of the earlier call that `attempt` repeats, if the replica knows of one.
@@ -529,7 +538,9 @@ impl Replica {
             let seen = self.check_against_seen_view(&script, &entry.accesses, view, attempt)?;
             entry.is_recorded |= seen.is_some();
             is_applied &= seen.is_none();
-            entry.set_script(seen.map_or(script, Arc::new));
+            let mut script = seen.map_or(script, Arc::new);
+            self.set_seen_row_basis(&mut script, &entry.accesses, Some(view), attempt);
+            entry.set_script(script);
         }
         let submission = Submission {
             base_lsn: Some(lsn),

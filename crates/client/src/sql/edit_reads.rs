@@ -8,8 +8,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Result,
     script::{
-        Counters, ReadToken, Rows, Script, Statement, is_placeholder,
-        tokens::{Token, tokenize},
+        Counters, ReadToken, Rows, Script, Statement, Value, is_placeholder, tokens::tokenize,
     },
 };
 use lazypage_executor::{is_terminal_error, may_write};
@@ -21,6 +20,30 @@ fn is_query(Statement { sql, .. }: &Statement) -> bool {
     let verbs = ["SELECT", "WITH", "VALUES", "PRAGMA"];
     tokenize(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is_keyword(verb)))
         && !may_write(sql)
+}
+
+/// Returns whether `statement` of `script` names a function whose result can differ on the same data.
+fn is_volatile(statement: &Statement, script: &Script) -> bool {
+    const KEYWORDS: [&str; 3] = ["current_date", "current_time", "current_timestamp"];
+    const FUNCTIONS: [&str; 3] = ["random", "randomblob", "total_changes"];
+    const TIME_FUNCTIONS: [&str; 6] =
+        ["date", "time", "datetime", "julianday", "unixepoch", "timediff"];
+    let tokens = Vec::from_iter(tokenize(&statement.sql));
+    let is_now =
+        |text: &str| ["now", "subsec", "subsecond"].iter().any(|it| text.eq_ignore_ascii_case(it));
+    let names_now = tokens
+        .iter()
+        .any(|it| it.text.starts_with(['\'', '"']) && is_now(it.text.trim_matches(['\'', '"'])))
+        || script.iterate_parameters().any(|it| matches!(it, Value::Text(text) if is_now(text)));
+    tokens.iter().enumerate().any(|(index, token)| {
+        let is_any = |names: &[&str]| names.iter().any(|name| token.is_keyword(name));
+        let has_text =
+            |offset: usize, text| tokens.get(index + offset).is_some_and(|it| it.text == text);
+        // Without a time value, these functions use the current time.
+        let reads_clock = (is_any(&TIME_FUNCTIONS) && (names_now || has_text(2, ")")))
+            || (is_any(&["strftime"]) && (names_now || has_text(3, ")")));
+        is_any(&KEYWORDS) || (has_text(1, "(") && (is_any(&FUNCTIONS) || reads_clock))
+    })
 }
 
 impl Session {
@@ -76,33 +99,17 @@ impl Replica {
     /// Returns the token of the last statement of the write `script`, if that is a query and has returned
     /// `rows`. If the replica shows other rows by now, every write that is based on the token conflicts.
     pub fn create_result_token(&self, script: &Script, rows: &Rows) -> Option<ReadToken> {
-        /// A query that names one of these can return other rows on the same data.
-        const VOLATILE_NAMES: [&str; 13] = [
-            "random",
-            "randomblob",
-            "changes",
-            "total_changes",
-            "current_date",
-            "current_time",
-            "current_timestamp",
-            "date",
-            "time",
-            "datetime",
-            "julianday",
-            "unixepoch",
-            "strftime",
-        ];
         let statement = script.statements.last().filter(|it| is_query(it) && !rows.is_truncated)?;
         let mut settings = self.settings.clone();
         let last_insert_rowid = Some(rows.last_insert_rowid).filter(|it| !is_placeholder(*it))?;
-        settings.set_counters(Counters { last_insert_rowid, ..Counters::default() });
+        let changes = rows.changed_row_count.map_or(0, |count| count as i64);
+        settings.set_counters(Counters { last_insert_rowid, changes, ..Counters::default() });
         let (statements, parameters) = (vec![statement.clone()], script.parameters.clone());
         let query =
             Script { statements, parameters, settings: script.settings, ..Script::default() };
-        let is_volatile = |token: Token| VOLATILE_NAMES.iter().any(|name| token.is_keyword(name));
         let mut result =
             self.with_settings(settings).query_script(&query, Default::default()).ok()?;
-        if result.rows.rows != rows.rows && !tokenize(&statement.sql).any(is_volatile) {
+        if result.rows.rows != rows.rows && !is_volatile(statement, &query) {
             let expectations =
                 result.read_token.queries.iter_mut().flat_map(|it| &mut it.statement.expect);
             expectations

@@ -136,17 +136,20 @@ impl Replica {
         entry.accesses = replica.list_accesses(&script);
         entry.set_script(Arc::new(script));
         complete_entry(&mut entry);
+        self.engine.lock().state.remove_local_conflict(entry.get_id());
         self.engine.submit_entry(entry, attempt.create_submission()).map(drop)
     }
 
-    /// Returns whether the outbox has the write `id`, in any state.
+    /// Returns whether the outbox has the write `id`, in any state. The id of a call that has failed does not count.
     pub fn has_write(&self, id: TransactionId) -> bool {
-        self.engine.lock().state.find_entry(id).is_some()
+        self.engine.lock().state.find_entry(id).is_some_and(|entry| !entry.is_local_conflict())
     }
 
     /// Like [`Self::watch_write`], but also finds the write after it was retried or resolved.
     pub fn watch_latest_attempt(&self, id: TransactionId) -> Option<PendingWrite> {
         let ids = std::iter::successors(Some(id), |&id| Some(derive_retry_id(id)));
-        ids.take(1 + MAX_RETRY_COUNT).find_map(|id| self.watch_write(id))
+        ids.take(1 + MAX_RETRY_COUNT)
+            .filter(|&id| self.has_write(id))
+            .find_map(|id| self.watch_write(id))
     }
 }

@@ -40,6 +40,10 @@ pub(super) struct AttemptRecord {
     pub prefetch_scripts: Vec<Script>,
     /// The serialization failure that has ended it.
     pub error: Option<Error>,
+    /// Whether it is the first, which is checked against the application's last read.
+    pub is_first: bool,
+    /// Whether that check has refused it offline, where the body runs only once.
+    pub is_final: bool,
 }
 
 impl AttemptRecord {
@@ -143,6 +147,8 @@ impl TransactionRunner {
             ticket_number: None,
             prefetch_scripts: Vec::new(),
             error: None,
+            is_first: true,
+            is_final: false,
         };
         Ok(Self {
             replica: replica.clone(),
@@ -202,6 +208,7 @@ impl TransactionRunner {
         let mut options = self.options.clone();
         options.transaction_id = self.is_remote.then(|| self.get_transaction_id());
         check_interactive_options(&options)?;
+        self.record.lock().is_first = earlier_count == 0;
         let scripts = self.record.lock().prefetch_scripts.clone();
         // After a preemption, an offline transaction runs again at once, and is then queued.
         let needs_sync = earlier_count > 0 && !(self.is_queuing && engine.lock().is_offline);
@@ -269,12 +276,13 @@ impl TransactionRunner {
             let is_recorded = kind != ErrorKind::StaleSnapshot;
             record.transaction_id = if is_recorded { derive_retry_id(id) } else { id };
         }
+        let may_run_again = error.is_some() && !record.is_final;
         drop(record);
         // Dropping a renewed reservation releases it.
         if let (None, Some(number)) = (self.reservation.take(), unused_ticket_number) {
             self.replica.engine.release_reservation(number);
         }
-        error.is_some() && self.attempt_count < MAX_ATTEMPT_COUNT
+        may_run_again && self.attempt_count < MAX_ATTEMPT_COUNT
     }
 
     /// Returns `result` with the number of attempts so far.

@@ -5,21 +5,31 @@
 //!
 //! Invariant: a write that can overwrite a row has the same changes on the seen view as on its own view,
 //! or is refused. Only the pages that are missing from the seen view while offline are not compared.
+//! The servers check the identity of its rows from the seen view on.
 
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Result, TransactionId,
+    Error, ErrorKind, Lsn, Result, TransactionId,
     script::{
         Conflict, ConflictKind, Script, ScriptAccesses, Setting, Statement, TableExpectation,
         TablePart, tokens::tokenize,
     },
 };
 use lazypage_executor::{Omission, RunMode, RunOptions, is_terminal_error};
-use lazypage_replica::WriteMode;
+use lazypage_replica::{SeenSnapshot, Upcoming, WriteMode};
 
 use super::{attempt::Attempt, session::Session, write::checked::limit_expectations};
-use crate::{Replica, engine::Shared, view::View};
+use crate::{
+    Replica,
+    engine::{Retry, Shared},
+    reader::PageReader,
+    view::View,
+};
+
+/// The limits on the own writes that one prefetch uploads again. The others fetch their pages when they miss them.
+const MAX_PREFETCHED_WRITE_COUNT: usize = 8;
+const MAX_PREFETCHED_WRITE_BYTES: usize = 64 << 10;
 
 /// The seen view as the last check has left it.
 #[derive(Clone)]
@@ -85,7 +95,54 @@ fn find_difference(seen: &Script, current: &Script) -> Option<Conflict> {
     })
 }
 
+/// Returns whether a schema change has given a table other columns in `current` than in `seen`.
+fn has_other_columns(seen: &Script, current: &Script) -> bool {
+    let statements = seen.statements.iter().zip(&current.statements);
+    statements.filter_map(|it| it.0.expect.as_ref().zip(it.1.expect.as_ref())).any(
+        |(seen, current)| {
+            let differs = |changes: &TableExpectation| {
+                current
+                    .tables
+                    .iter()
+                    .any(|it| it.table == changes.table && it.columns != changes.columns)
+            };
+            seen.tables.iter().any(differs)
+        },
+    )
+}
+
+/// Returns the seen snapshot if it applies to `script`, whose view follows `foreign_move_count` foreign moves.
+fn find_seen_snapshot<'a>(
+    shared: &'a Shared,
+    script: &Script,
+    foreign_move_count: u64,
+    attempt: &Attempt,
+) -> Option<&'a SeenSnapshot> {
+    shared.get_seen_snapshot().filter(|seen| {
+        attempt.mode == WriteMode::Checked
+            && attempt.seen_move_count.is_some()
+            && script.based_on.is_none()
+            && seen.foreign_move_count < foreign_move_count
+    })
+}
+
 impl Replica {
+    /// Makes the rowids of `script` mean the rows of the seen view. `view` is that of its run, if it has had one.
+    pub(super) fn set_seen_row_basis(
+        &self,
+        script: &mut Arc<Script>,
+        accesses: &ScriptAccesses,
+        view: Option<&View>,
+        attempt: &Attempt,
+    ) {
+        let (foreign_move_count, lsn) =
+            view.map_or((u64::MAX, Lsn::MAX), |it| (it.foreign_move_count, it.snapshot.id.lsn));
+        let shared = self.engine.lock();
+        if let Some(seen) = find_seen_snapshot(&shared, script, foreign_move_count, attempt) {
+            seen.set_row_basis(Arc::make_mut(script), accesses, lsn);
+        }
+    }
+
     /// Fails with `Conflict` if `script`, a recording on `view`, has other changes on the seen view.
     /// Online and for a supplied id, it returns the recording of the seen view instead. The servers then refuse the
     /// write, so that a repetition gets that outcome too.
@@ -108,6 +165,9 @@ impl Replica {
         let seen = self.record_on_seen_view(unrecorded, RunMode::RecordChecked.into(), attempt)?;
         let Some(seen) = seen else { return Ok(None) };
         match find_difference(&seen, script) {
+            Some(_) if has_other_columns(&seen, script) && self.has_equal_changes(&seen, view) => {
+                Ok(None)
+            }
             Some(_) if attempt.reference.is_supplied && attempt.is_online && seen.is_recorded() => {
                 let Script { statements, write_set, .. } = seen;
                 Ok(Some(Script { statements, write_set, ..script.clone() }))
@@ -115,6 +175,19 @@ impl Replica {
             Some(conflict) => Err(self.report_unseen_commit(conflict.into(), attempt)),
             None => Ok(None),
         }
+    }
+
+    /// Returns whether the recording `seen` has the same changes on the snapshot of `view` with the queued
+    /// writes. As on the servers, columns are matched by name.
+    fn has_equal_changes(&self, seen: &Script, view: &View) -> bool {
+        let script = Script { user_version: None, ..seen.to_wire() };
+        let initial_view = self.engine.open_view().ok().filter(|it| it.snapshot == view.snapshot);
+        let session = initial_view.and_then(|it| Session::open(&self.engine, it, false).ok());
+        session.is_some_and(|mut session| {
+            session.allow_partial_writes();
+            let options = RunOptions { discard_rows: true, ..RunMode::Replay.into() };
+            session.run_script(&Arc::new(script), options).is_ok()
+        })
     }
 
     /// Gives `script`, which cannot run on the replica's view, the expectations of the seen view.
@@ -146,16 +219,14 @@ impl Replica {
         foreign_move_count: u64,
         attempt: &Attempt,
     ) -> bool {
-        attempt.mode == WriteMode::Checked
-            && attempt.seen_move_count.is_some()
-            && script.based_on.is_none()
-            && may_overwrite(accesses)
-            && (self.engine.lock().get_seen_snapshot())
-                .is_some_and(|seen| seen.foreign_move_count < foreign_move_count)
+        may_overwrite(accesses)
+            && find_seen_snapshot(&self.engine.lock(), script, foreign_move_count, attempt)
+                .is_some()
     }
 
-    /// A repetition of the write passes, as it does after a conflict from the servers.
+    /// A repetition of the write under a new id passes, as it does after a conflict from the servers.
     fn report_unseen_commit(&self, mut error: Error, attempt: &Attempt) -> Error {
+        attempt.has_seen_view_conflict.set(true);
         if !attempt.options.hides_retry {
             self.engine.lock().mark_reads_outdated();
         }
@@ -188,6 +259,7 @@ impl Replica {
         let is_complete =
             |recorded: &Option<Script>| recorded.iter().all(Script::has_all_changes_recorded);
         if attempt.is_online && result.as_ref().map_or_else(is_miss, |it| !is_complete(it)) {
+            self.prefetch_seen_view(&script)?;
             result = record(true);
         }
         match result {
@@ -204,6 +276,31 @@ impl Replica {
                 Err(self.report_unseen_commit(conflict, attempt))
             }
             result => result,
+        }
+    }
+
+    /// Fetches the pages of the latest own writes and of `script` on the seen snapshot, in one round trip.
+    /// It fails only after a timeout, which the misses of those writes would wait for again.
+    fn prefetch_seen_view(&self, script: &Script) -> Result<()> {
+        let mut shared = self.engine.lock();
+        let Some(seen) = shared.get_seen_snapshot() else { return Ok(()) };
+        let live = shared.state.iterate_live_entries().rev().map(|entry| {
+            (entry.byte_count <= MAX_PREFETCHED_WRITE_BYTES)
+                .then(|| shared.state.load_own_write(entry))?
+        });
+        let latest = live.chain(seen.commits.iter().rev().map(|commit| commit.1.clone()));
+        let writes = Vec::from_iter(latest.take(MAX_PREFETCHED_WRITE_COUNT).flatten());
+        let snapshot = seen.snapshot;
+        let view = View::create_at(&mut shared, snapshot);
+        drop(shared);
+        let scripts =
+            Vec::from_iter(writes.iter().rev().map(|write| &write.script).chain([script]));
+        let mut retry = Retry::new(&self.engine);
+        let result = PageReader::new(self.engine.clone(), view, true)
+            .try_prefetch_upcoming(Upcoming::Writes(&mut scripts.iter().copied()), &mut retry);
+        match result.or_else(|error| retry.recover_from(&self.engine, error)) {
+            Err(error) if error.kind.is_transient() && !self.engine.lock().is_offline => Err(error),
+            _ => Ok(()),
         }
     }
 

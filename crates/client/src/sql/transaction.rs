@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::Arc};
 
 use lazypage_core::{
-    Digest, Error, Result, bail, count_message_bytes,
+    Digest, Error, ErrorKind, Result, bail, count_message_bytes,
     limits::MAX_SCRIPT_BYTES,
     locks::Mutex,
     script::{
@@ -443,7 +443,9 @@ impl WriteTransaction {
         attempt.final_read_token = final_read_token;
         if let Some(record) = &self.record {
             let mut record = record.lock();
-            (attempt.reference.id, attempt.seen_move_count) = (record.transaction_id, None);
+            attempt.reference.id = record.transaction_id;
+            // Any other attempt follows a sync for this transaction.
+            attempt.seen_move_count.take_if(|_| !record.is_first || record.ticket_number.is_some());
             self.writer.set_attempt_id(record.transaction_id);
             attempt.ticket = execution.is_write.then(|| record.take_ticket()).flatten();
             record.prefetch_scripts = list_prefetch_scripts(Some(&script));
@@ -451,11 +453,23 @@ impl WriteTransaction {
             record.error = None;
         }
         let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
-        match replica.engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)? {
+        let result = match replica.engine.find_repeated_write(
+            attempt.reference.id,
+            digest,
+            attempt.is_online,
+        )? {
             Some(pending) => Ok(pending),
             None => replica
                 .submit_execution(session, execution, Arc::new(script), digest, &attempt)
                 .or_else(|error| replica.find_earlier_success(&attempt, digest, error)),
-        }
+        };
+        let Some(record) = &self.record else { return result };
+        result.map_err(|error| {
+            let is_conflict = attempt.has_seen_view_conflict.get();
+            record.lock().is_final =
+                !attempt.is_online && (is_conflict || error.kind == ErrorKind::StaleSnapshot);
+            // The servers record that conflict, so the next attempt needs another id.
+            if is_conflict { error.with_transaction_id(attempt.reference.id) } else { error }
+        })
     }
 }

@@ -5,10 +5,17 @@
 
 use std::{ops::Range, sync::Arc};
 
-use lazypage_core::{Lsn, Result, TransactionId, script::Script, wire::SnapshotInfo};
+use lazypage_core::{
+    Lsn, Result, TransactionId,
+    script::{Script, ScriptAccesses, ViewLsn},
+    wire::SnapshotInfo,
+};
 
 use super::Device;
-use crate::{OutboxEntry, ReplicaState, SnapshotHold, SyncAttempt};
+use crate::{
+    OutboxEntry, ReplicaState, SnapshotHold, SyncAttempt,
+    row_origins::{MAX_UNKEYED_ENTRY_COUNT, add_own_numbers, add_own_write},
+};
 
 /// After this many commits without a read, the snapshot is released.
 const MAX_COMMIT_COUNT: usize = 10_000;
@@ -23,6 +30,15 @@ pub struct OwnWrite {
     lsn: Option<Lsn>,
 }
 
+/// A commit of this device that may have inserted rows.
+struct InsertingCommit {
+    id: TransactionId,
+    lsn: Lsn,
+    accesses: ScriptAccesses,
+    /// Its `Rows::sequential_rowids`.
+    numbers: Vec<(String, Range<i64>)>,
+}
+
 /// The snapshot of the application's last read or sync, which a foreign move has followed.
 pub struct SeenSnapshot {
     pub snapshot: SnapshotInfo,
@@ -30,8 +46,33 @@ pub struct SeenSnapshot {
     pub foreign_move_count: u64,
     /// The writes that have left the outbox since, in the order of their commits.
     pub commits: Vec<(TransactionId, Option<Arc<OwnWrite>>)>,
+    /// Those of `commits` that may have inserted rows.
+    inserting_commits: Vec<InsertingCommit>,
     script_bytes: usize,
     _hold: SnapshotHold,
+}
+
+impl SeenSnapshot {
+    /// Makes the rowids of `script`, which has run on the later snapshot `view_lsn`, mean the rows of this
+    /// snapshot and of the own commits since. The servers then refuse it if it relies on a replaced row.
+    ///
+    /// A basis names a limited number of commits. Beyond it, the basis starts at the latest omitted one.
+    pub fn set_row_basis(&self, script: &mut Script, accesses: &ScriptAccesses, view_lsn: Lsn) {
+        if script.is_recorded() && script.write_set.details.relied_keys.table_keys.is_empty() {
+            return;
+        }
+        let basis = script.basis.get_or_insert_default();
+        let latest = self.inserting_commits.iter().rev();
+        let mut commits = latest.filter(|it| accesses.may_use_rows_stored_by(&it.accesses));
+        for commit in commits.by_ref().take(MAX_UNKEYED_ENTRY_COUNT) {
+            add_own_write(basis, commit.id, None);
+            if !commit.numbers.is_empty() {
+                add_own_numbers(basis, commit.id, &commit.numbers);
+            }
+        }
+        let lsn = commits.next().map_or(self.snapshot.id.lsn, |omitted| omitted.lsn);
+        basis.view = ViewLsn::At(lsn.min(view_lsn));
+    }
 }
 
 impl ReplicaState {
@@ -67,9 +108,20 @@ impl Device {
         {
             let is_later = |write: &Arc<OwnWrite>| write.lsn > Some(snapshot.id.lsn);
             seen.commits.retain(|(_, write)| write.as_ref().is_some_and(is_later));
+            seen.inserting_commits.retain(|commit| commit.lsn > snapshot.id.lsn);
             (seen.snapshot, seen.foreign_move_count) = (snapshot, foreign_move_count);
             seen._hold = self.state.hold_snapshot(snapshot.id.lsn);
         }
+    }
+
+    /// Keeps the current snapshot at the next foreign move, since the application may have read it unnoticed.
+    pub fn assume_current_reads(&mut self) {
+        self.has_current_reads = true;
+    }
+
+    /// Returns whether the next foreign move keeps a snapshot.
+    pub fn has_current_reads(&self) -> bool {
+        self.has_current_reads
     }
 
     /// Notes that the application knows of every move so far.
@@ -97,10 +149,16 @@ impl Device {
         };
         let (mut commits, mut script_bytes) =
             (Vec::new(), self.seen_snapshot.as_ref().map_or(0, |seen| seen.script_bytes));
-        let entries = &state.ledger.entries;
+        let (entries, mut inserting_commits) = (&state.ledger.entries, Vec::new());
         let included = entries.get_index().committed.iter().take_while(|it| it.0 <= end_lsn);
-        for (_, sequence) in included.take(MAX_COMMIT_COUNT + 1) {
-            let entry = entries.get_entry(*sequence);
+        for &(lsn, sequence) in included.take(MAX_COMMIT_COUNT + 1) {
+            let entry = entries.get_entry(sequence);
+            if entry.get_commit().is_some() && entry.accesses.may_create_key() {
+                let (id, accesses) = (entry.get_id(), entry.accesses.clone());
+                let numbers =
+                    entry.rows.as_ref().map(|it| it.sequential_rowids.clone()).unwrap_or_default();
+                inserting_commits.push(InsertingCommit { id, lsn, accesses, numbers });
+            }
             let is_kept = script_bytes + entry.byte_count <= MAX_SCRIPT_BYTES;
             script_bytes += if is_kept { entry.byte_count } else { 0 };
             commits.push((entry.get_id(), is_kept.then(|| state.load_own_write(entry)).flatten()));
@@ -109,12 +167,14 @@ impl Device {
             snapshot,
             foreign_move_count: state.get_foreign_move_count(),
             commits: Vec::new(),
+            inserting_commits: Vec::new(),
             script_bytes,
             _hold: state.hold_snapshot(snapshot.id.lsn),
         };
         let moved = state.finish_sync(attempt)?;
         let seen = self.seen_snapshot.get_or_insert(first);
         seen.commits.append(&mut commits);
+        seen.inserting_commits.append(&mut inserting_commits);
         seen.script_bytes = script_bytes;
         if seen.commits.len() > MAX_COMMIT_COUNT {
             self.forget_reads();

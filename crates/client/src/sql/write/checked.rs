@@ -14,12 +14,15 @@ use crate::{
     sql::{attempt::Attempt, session::Session},
 };
 
-/// Returns whether `error` says that a recorded expectation does not hold.
+/// Returns whether `error` says that a recorded expectation does not hold. The record of a conflict
+/// that a device has found has no details.
 fn is_expectation_failure(error: &Error) -> bool {
     use ConflictKind::*;
     let kind = error.conflict.as_ref().map(|conflict| conflict.kind);
     error.transaction_id.is_some()
-        && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidTaken))
+        && kind.map_or(error.kind == ErrorKind::Conflict, |kind| {
+            matches!(kind, ResultChanged | RowsChanged | ConstraintChanged | RowidTaken)
+        })
 }
 
 /// Fails if the server would refuse `script` for the size of its changes, even by force. The
