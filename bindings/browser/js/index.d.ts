@@ -130,6 +130,8 @@ export interface Conflict {
   statementIndex: number;
   sql: string;
   table: string | null;
+  /** Whether the statement changes or references a row that may have replaced the one that this device has. */
+  isReplaced: boolean;
   expected: Rows;
   found: Rows;
 }

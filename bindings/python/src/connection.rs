@@ -108,12 +108,7 @@ fn extract_parameters(
 #[pymethods]
 impl Connection {
     #[new]
-    fn new(
-        py: Python<'_>,
-        replica: &Replica,
-        auto_sync: bool,
-        user_version: Option<i32>,
-    ) -> PyResult<Self> {
+    fn new(py: Python<'_>, replica: &Replica, auto_sync: bool) -> PyResult<Self> {
         let options = ConnectionOptions {
             syncs_before_transaction: auto_sync,
             requires_row_counts: true,
@@ -121,7 +116,7 @@ impl Connection {
             ..Default::default()
         };
         replica
-            .add_source_handle(py, |source| source.create_connection(user_version, options))
+            .add_source_handle(py, |source| source.create_connection(replica.user_version, options))
             .map(Self)
     }
 

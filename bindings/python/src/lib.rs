@@ -270,6 +270,11 @@ fn get_sqlite_version() -> &'static str {
     lazypage_executor::get_sqlite_version()
 }
 
+#[pyfunction]
+fn is_placeholder(rowid: i64) -> bool {
+    lazypage_core::script::is_placeholder(rowid)
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
@@ -281,6 +286,7 @@ mod _native {
         feed::{Consumer, FeedCommit, RowChange, SchemaChange, VolumeFeed},
         get_sqlite_version,
         history::Commit,
+        is_placeholder,
         pool::open_pooled_replica,
         replica::{Replica, Subscription, Transaction},
         results::{

@@ -33,18 +33,31 @@ use crate::{
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[pyclass(frozen, module = "lazypage")]
+#[derive(Clone)]
 pub struct Replica {
     /// Absent once it is closed.
-    replica: Mutex<Option<ReplicaSource>>,
-    handles: Mutex<Vec<Weak<dyn Close>>>,
+    replica: Arc<Mutex<Option<ReplicaSource>>>,
+    handles: Arc<Mutex<Vec<Weak<dyn Close>>>>,
     /// Each running call holds it for reading.
-    running_calls: RwLock<()>,
+    running_calls: Arc<RwLock<()>>,
+    /// Replaces that of `replica`, which connections with other versions may share.
+    pub user_version: Option<i32>,
 }
 
 impl Replica {
     pub fn new(replica: ReplicaSource) -> Self {
-        let replica = Mutex::new(Some(replica));
-        Self { replica, handles: Mutex::default(), running_calls: RwLock::default() }
+        let replica = Arc::new(Mutex::new(Some(replica)));
+        Self { replica, handles: Arc::default(), running_calls: Arc::default(), user_version: None }
+    }
+
+    fn acquire_replica(&self, source: &ReplicaSource) -> Result<lazypage_client::Replica> {
+        let replica = source.acquire_replica()?;
+        if self.user_version.is_none() {
+            return Ok(replica);
+        }
+        let mut settings = replica.get_settings().clone();
+        settings.set_user_version(self.user_version);
+        Ok(replica.with_settings(settings))
     }
 
     pub fn add_handle<T: Send + 'static>(
@@ -52,7 +65,7 @@ impl Replica {
         py: Python<'_>,
         create_value: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
     ) -> PyResult<Arc<Handle<T>>> {
-        self.add_source_handle(py, |source| create_value(&source.acquire_replica()?))
+        self.add_source_handle(py, |source| create_value(&self.acquire_replica(source)?))
     }
 
     pub fn add_source_handle<T: Send + 'static>(
@@ -105,7 +118,7 @@ impl Replica {
         py: Python<'_>,
         call: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
     ) -> PyResult<T> {
-        self.run_source_call(py, |source| call(&source.acquire_replica()?))
+        self.run_source_call(py, |source| call(&self.acquire_replica(source)?))
     }
 
     fn run_source_call<T: Send>(
@@ -123,6 +136,11 @@ impl Replica {
 
 #[pymethods]
 impl Replica {
+    #[pyo3(name = "_with_user_version")]
+    fn with_user_version(&self, user_version: i32) -> Self {
+        Self { user_version: Some(user_version), ..self.clone() }
+    }
+
     fn sync(&self, py: Python<'_>) -> PyResult<SyncReport> {
         SyncReport::convert(py, self.run_call(py, |replica| replica.sync())?)
     }

@@ -191,5 +191,5 @@ fn reference_by_name(name: &str) -> VolumeRef {
 }
 
 fn generate_id_bytes() -> [u8; 16] {
-    rand::random()
+    crate::Platform::generate_random_bytes(&crate::SystemPlatform::default())
 }

@@ -74,6 +74,7 @@ pub fn convert_conflict(conflict: &Conflict) -> Json {
         "statement_index": conflict.statement_index,
         "sql": conflict.sql,
         "table": conflict.table,
+        "is_replaced": conflict.concerns_replaced_row(),
         "expected": convert_rows(&conflict.expected),
         "found": convert_rows(&conflict.found),
     })

@@ -53,6 +53,8 @@ async function runRepeatableWrite(source, sql, parameters, mode, table = "") {
     return await source.execute(sql, parameters, { mode, [HIDE_RETRY]: true });
   } catch (error) {
     if (!STALE_ERROR_KINDS.includes(error.kind) || error.mayBeApplied) throw error;
+    // A second run would not check the identity of its rows.
+    if (error.conflict?.isReplaced) throw error;
     const result = await runOnLatestSnapshot(source, sql, parameters, mode, table).catch((failure) => Promise.reject(isGuardFailure(failure) ? error : failure));
     endTimes.set(table, performance.now() + CONTENTION_DURATION_MS);
     return result;

@@ -30,6 +30,7 @@ __all__ = [
     "WriteConflict",
     "WriteResult",
     "get_sqlite_version",
+    "is_placeholder",
     "open_pooled_replica",
 ]
 
@@ -219,6 +220,8 @@ class Statement:
 class Replica:
     """A device's partial copy of one volume. Threads may share it."""
 
+    def _with_user_version(self, user_version: int) -> Replica:
+        """Returns a handle of the same replica whose writes state `user_version`."""
     def sync(self) -> SyncReport:
         """Uploads the outbox, moves to the latest snapshot and refreshes the working set."""
     def sync_and_query(
@@ -460,7 +463,7 @@ class ReplicaStatus:
 class Connection:
     """The transaction state of a `lazypage.Connection`."""
 
-    def __new__(cls, replica: Replica, auto_sync: bool, user_version: int | None) -> Self: ...
+    def __new__(cls, replica: Replica, auto_sync: bool) -> Self: ...
     def execute(self, sql: str, parameters: _Parameters) -> StatementResult: ...
     def prefetch_rows(self, sql: str, parameter_rows: Iterable[_Parameters]) -> None: ...
     def execute_batch(self, sql: str) -> None: ...
@@ -523,3 +526,4 @@ def open_pooled_replica(
     """Opens a replica in this process's pool, on its shared connections to the cluster."""
 
 def get_sqlite_version() -> str: ...
+def is_placeholder(rowid: int) -> bool: ...

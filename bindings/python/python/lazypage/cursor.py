@@ -2,11 +2,13 @@
 
 import functools
 import itertools
+import re
 import sqlite3
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, Sequence, Set
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
+from ._native import is_placeholder
 from .errors import Error, ProgrammingError, build_error
 from .values import create_decoder, find_converter
 
@@ -18,6 +20,7 @@ RowFactory: TypeAlias = Callable[[Any, tuple[Any, ...]], Any]
 ColumnDescription: TypeAlias = tuple[str, None, None, None, None, None, None]
 
 _MAX_LOOKAHEAD_ROW_COUNT = 8192
+_CREATE_VIRTUAL_TABLE = re.compile(r"\bCREATE\s+VIRTUAL\s+TABLE\b", re.IGNORECASE)
 
 
 class Cursor:
@@ -112,9 +115,31 @@ class Cursor:
         if result.is_insert:
             self.lastrowid = result.last_insert_rowid
             connection._inserting_cursor = weakref.ref(self)
+        elif connection.mode == "script" and _CREATE_VIRTUAL_TABLE.search(sql):
+            # Its shadow tables change `last_insert_rowid()`, the only source of a buffered rowid.
+            connection._inserting_cursor = None
         if connection.detect_types or connection.text_factory is not str or not result.is_utf8:
             self._add_decoders(result.declared_types)
         return result.needs_lookahead
+
+    def _update_lastrowid(
+        self, last_insert_rowid: int | None, numbers: dict[tuple[str, int], int]
+    ) -> None:
+        """Sets `lastrowid` after a commit, if its INSERT had not run or had a placeholder.
+
+        Any other rowid is final. A later statement, even a failed one, may have changed the
+        commit's `last_insert_rowid`.
+        """
+        candidates = [new for (_, old), new in numbers.items() if old == self.lastrowid]
+        if len(candidates) == 1:
+            self.lastrowid = candidates[0]
+        elif self.lastrowid is None or (
+            is_placeholder(self.lastrowid)
+            and last_insert_rowid is not None
+            and not is_placeholder(last_insert_rowid)
+            and (not candidates or last_insert_rowid in candidates)
+        ):
+            self.lastrowid = last_insert_rowid
 
     def _add_decoders(self, declared_types: list[str | None]) -> None:
         detect_types, text_factory = self.connection.detect_types, self.connection.text_factory

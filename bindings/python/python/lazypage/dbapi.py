@@ -99,7 +99,7 @@ def connect(
         )
 
     config_path = config or os.environ.get("LAZYPAGE_CONFIG", "")
-    token_text = token or os.environ.get("LAZYPAGE_TOKEN")
+    token_text = (os.environ.get("LAZYPAGE_TOKEN") or None) if token is None else token
     paths = (os.path.realpath(path), os.path.realpath(config_path))
     location = (volume, paths, directory is None, offline)
     config_content = b""
@@ -162,16 +162,14 @@ class Connection:
         isolation_level: str | None = "",
         detect_types: int = 0,
     ) -> None:
-        self.replica = replica
+        self.replica = replica if user_version is None else replica._with_user_version(user_version)
         self.detect_types = detect_types
         self.row_factory: RowFactory | None = None
         self.text_factory: Callable[[bytes], Any] = str
         self.assigned_numbers: dict[tuple[str, int], int] = {}
         """The rowids that the last `commit` of a write gave to rows of sequential tables, by the
         table's name in lowercase and the row's placeholder."""
-        self._native = _native.Connection(
-            replica, auto_sync or max_staleness is not None, user_version
-        )
+        self._native = _native.Connection(self.replica, auto_sync or max_staleness is not None)
         self._native.set_reserves_each_write(reserve)
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
@@ -278,8 +276,8 @@ class Connection:
         if result is not None:
             numbers = self._native.list_assigned_numbers()
             self.assigned_numbers = {(table.lower(), old): new for table, old, new in numbers}
-        if cursor is not None and result is not None and result.last_insert_rowid is not None:
-            cursor.lastrowid = result.last_insert_rowid
+            if cursor is not None:
+                cursor._update_lastrowid(result.last_insert_rowid, self.assigned_numbers)
         return result
 
     def rollback(self) -> None:

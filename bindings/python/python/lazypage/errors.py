@@ -23,7 +23,7 @@ class Error(sqlite3.Error):
     may_be_applied: bool = False
     """Whether the write or change has been applied, or may still be, as a queued one."""
     conflict: dict[str, Any] | None = None
-    """For a conflict: `sql`, `table`, and the `expected` and `found` rows."""
+    """For a conflict: `sql`, `table`, `is_replaced`, and the `expected` and `found` rows."""
 
 
 class InterfaceError(Error, sqlite3.InterfaceError):

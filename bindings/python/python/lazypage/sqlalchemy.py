@@ -30,13 +30,35 @@ _Result = TypeVar("_Result")
 def run_transaction(engine: Engine, callback: Callable[[orm.Session], _Result]) -> _Result:
     """Runs `callback` in a new session and commits, and repeats both if another commit came first.
 
+    It raises that conflict instead if its rollback has discarded the edit of a detached object.
     See `lazypage.Connection.run_transaction`.
     """
+    # The changed attributes of detached objects. A rollback expires them.
+    all_edits: set[tuple[object, str]] = set()
+    last_error: Exception | None = None
     with engine.connect() as connection:
 
         def run_attempt(_dbapi_connection: dbapi.Connection) -> _Result:
-            with orm.Session(connection, expire_on_commit=False) as session, session.begin():
-                return callback(session)
+            nonlocal last_error
+            edits: set[tuple[object, str]] = set()
+
+            def record_edits(_session: orm.Session, instance: object) -> None:
+                state: Any = inspect(instance)
+                if state.has_identity:
+                    new_edits = [(state, name) for name in state.committed_state]
+                    edits.update(new_edits)
+                    all_edits.update(new_edits)
+
+            try:
+                with orm.Session(connection, expire_on_commit=False) as session, session.begin():
+                    event.listen(session, "before_attach", record_edits)
+                    result = callback(session)
+                    if last_error is not None and edits != all_edits:
+                        raise last_error
+                    return result
+            except Exception as error:
+                last_error = error
+                raise
 
         dbapi_connection: Any = connection.connection.dbapi_connection
         result: _Result = dbapi_connection.run_transaction(run_attempt)

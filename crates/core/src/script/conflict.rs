@@ -71,6 +71,29 @@ impl Conflict {
         self.replaced_rows.iter().find(has_row).map(|rows| rows.fate)
     }
 
+    /// Returns whether the statement changes or references a row that may have replaced the device's.
+    pub fn concerns_replaced_row(&self) -> bool {
+        let Some(table) = &self.table else { return false };
+        let is_replaced = |row: &Vec<Value>| match row.get(1) {
+            Some(Value::Integer(rowid)) => self.find_fate(table, *rowid).is_some(),
+            _ => false,
+        };
+        match self.kind {
+            ConflictKind::ParentReplaced => true,
+            // A run ends at its first replaced row, and so finds no rows.
+            ConflictKind::RowsChanged if self.found.rows.is_empty() => {
+                let is_complete = !self.expected.rows.is_empty() && !self.expected.is_truncated;
+                match is_complete {
+                    true => self.expected.rows.iter().any(is_replaced),
+                    false => {
+                        self.replaced_rows.iter().any(|it| it.table.eq_ignore_ascii_case(table))
+                    }
+                }
+            }
+            _ => false,
+        }
+    }
+
     /// Sets the expected rows, and removes the rows that both sides have, unless only their order
     /// differs.
     pub fn set_expected(&mut self, mut expected: Rows) {

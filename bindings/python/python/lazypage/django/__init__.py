@@ -5,6 +5,8 @@ from typing import TypeVar
 
 from django.db import DEFAULT_DB_ALIAS, connections, transaction
 
+from .inserted_objects import AttemptObjects, current_attempts
+
 _Result = TypeVar("_Result")
 
 
@@ -15,5 +17,15 @@ def run_transaction(callback: Callable[[], _Result], using: str = DEFAULT_DB_ALI
     """
     connections[using].ensure_connection()
     run_atomically = transaction.atomic(using)(callback)
-    result: _Result = connections[using].connection.run_transaction(lambda _: run_atomically())
+    objects = AttemptObjects(using)
+
+    def run_attempt(_connection: object) -> _Result:
+        objects.remove_assigned_keys()
+        return run_atomically()
+
+    token = current_attempts.set((*current_attempts.get(), objects))
+    try:
+        result: _Result = connections[using].connection.run_transaction(run_attempt)
+    finally:
+        current_attempts.reset(token)
     return result

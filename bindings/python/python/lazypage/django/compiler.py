@@ -4,6 +4,8 @@ from typing import Any
 
 from django.db.models.sql import compiler
 
+from .inserted_objects import record_instances
+
 SQLCompiler = compiler.SQLCompiler
 SQLDeleteCompiler = compiler.SQLDeleteCompiler
 SQLUpdateCompiler = compiler.SQLUpdateCompiler
@@ -12,6 +14,8 @@ SQLAggregateCompiler = compiler.SQLAggregateCompiler
 
 class SQLInsertCompiler(compiler.SQLInsertCompiler):
     def execute_sql(self, returning_fields: Any = None) -> Any:
+        # `bulk_create` sends no signal.
+        record_instances(list(self.query.objs), self.connection.alias)
         rows = super().execute_sql(returning_fields)
         database, table = self.connection, self.query.get_meta().db_table.lower()
         instances = list(self.query.objs)
