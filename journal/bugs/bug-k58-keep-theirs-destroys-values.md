@@ -25,7 +25,7 @@ If a trigger adds to their number what it added on the device, their contributio
 value of a row that both devices had inserted, or inserted a row again that was to stay deleted. Both follow the choice now.
 
 **Cost.** KeepTheirs for all rows fails if a kept change fires a trigger that stamps a listed column, such as `updated_at`.
-`PerRow` with KeepMine for that row succeeds.
+`PerRow` with KeepMine for that row succeeds. `conflicts/k58_theirs_is_refused_with_timestamp_trigger` shows that refusal.
 
 **Tests.** The cases `conflicts/keep_theirs_destroys_their_values` and `conflicts/blocked_script_overrides_resolution`, and
 `crates/cli/tests/client/conflicts/results.rs`.

@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** Keeping lookups in tables that the write does not change: an earlier resolved write may have changed them. Refusing "mine" for the other triggers: they are ordinary use, and mostly right without a restore.
 
-**Cost.** K739 is open again for lookups, and for triggers on UPDATE and DELETE, including those of views.
+**Cost.** K739 needed a second fix for lookups, and for triggers on UPDATE and DELETE.
 
 **Tests.** `conflicts/k925_mine_restores_outdated_derived_value`, and `only_unconditional_assignments_of_inserted_values_are_copies`.

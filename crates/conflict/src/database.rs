@@ -145,7 +145,14 @@ impl<'a> Scratch<'a> {
                 [Value::Text(kind), Value::Text(name), _] if kind == "view" => {
                     triggers.add_view(name)
                 }
-                [_, Value::Text(table), Value::Text(sql)] => triggers.add_trigger(table, sql),
+                [_, Value::Text(table), Value::Text(sql)] => {
+                    triggers.add_trigger(table, sql);
+                    match self.list_columns(table) {
+                        // It is a view that cannot be compiled, so no write fires its trigger.
+                        Err(error) if error.kind == ErrorKind::SqlError => {}
+                        names => triggers.set_columns(table, names?),
+                    }
+                }
                 _ => {}
             }
         }

@@ -9,6 +9,7 @@
 
 mod copies;
 mod expressions;
+mod inputs;
 mod triggers;
 
 use std::{
@@ -185,6 +186,9 @@ pub(crate) struct Assignments {
     unlisted_write: WriteOrder,
     /// What the writes that may have changed the source of a failed copy can change.
     changed_sources: BTreeMap<TableAccess, WriteOrder>,
+    /// The sequences of the included writes that can still be refused.
+    #[serde(skip)]
+    queued_sequences: BTreeSet<u64>,
 }
 
 impl Assignments {
@@ -285,6 +289,12 @@ impl NewerAssignments {
     /// Returns whether a newer write has this [`ScriptDependences::find_assignment_hash`].
     pub fn contains_cell(&self, cell_hash: u64) -> bool {
         self.find_value_hash(cell_hash).is_some()
+    }
+
+    /// Like [`Self::contains_cell`], if the last such write can still be refused.
+    pub fn contains_queued_cell(&self, cell_hash: u64) -> bool {
+        let Assignments { cells, queued_sequences, .. } = &*self.assignments;
+        self.contains_cell(cell_hash) && queued_sequences.contains(&cells[&cell_hash].0.sequence)
     }
 
     fn overlaps_parts(
@@ -515,6 +525,7 @@ impl ReplicaState {
             .filter(|entry| entry.is_queued() && !entry.is_independent_of_failed_writes());
         for entry in queued.filter(|entry| self.may_supersede_failed_write(entry)) {
             assignments.add_write(entry, self.load_script_skeleton(entry)?.as_ref());
+            assignments.queued_sequences.insert(entry.sequence);
         }
         Ok(Arc::new(assignments))
     }

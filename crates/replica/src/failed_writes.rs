@@ -33,6 +33,10 @@ pub struct FailedWrite {
     pub required_ids: Vec<TransactionId>,
     /// Whether its recording says what the device saw, and its rowids are still its own.
     pub is_rebasable: bool,
+    /// See [`Self::is_unchecked`].
+    is_unchecked: bool,
+    /// Whether it is a `script` write that has copied rows which a newer write may have changed.
+    pub has_outdated_copy: bool,
     /// See [`OutboxEntry::is_rewritten`].
     pub is_rewritten: bool,
     /// See [`OutboxEntry::is_retry`].
@@ -67,7 +71,7 @@ impl FailedWrite {
 
     /// A `script` write that was not refused itself runs on whatever values it finds.
     pub fn is_unchecked(&self) -> bool {
-        self.mode == WriteMode::Script && self.error.is_none()
+        self.is_unchecked
     }
 
     /// A stale base alone does not say that anything conflicts.
@@ -176,9 +180,15 @@ impl ReplicaState {
         let (mut references, mut summaries) = (LaterReferences::default(), BTreeMap::new());
         for entry in all_entries.into_iter().rev() {
             let script = self.load_script_skeleton(entry)?.unwrap_or_default();
+            let has_outdated_copy = self.has_outdated_copy(entry, &script);
             summaries.insert(
                 entry.sequence,
-                (references.add_script(&script), script.reuse_check, script.basis),
+                (
+                    references.add_script(&script),
+                    script.reuse_check,
+                    script.basis,
+                    has_outdated_copy,
+                ),
             );
         }
         let mut edited_tables = self.list_edited_tables(&entries);
@@ -188,9 +198,13 @@ impl ReplicaState {
         let assignments = self.collect_assignments()?;
         let describe = |entry: &OutboxEntry| {
             let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
-            let is_unchecked = entry.mode == WriteMode::Script && error.is_none();
-            let (named_rowids, reuse_check, basis) =
+            let (named_rowids, reuse_check, basis, has_outdated_copy) =
                 summaries.remove(&entry.sequence).unwrap_or_default();
+            // A blocked write has an error of its own once its failed requirements are forced or
+            // discarded. Without a recording, only a new run shows what it changes.
+            let is_unchecked = entry.mode == WriteMode::Script
+                && !has_outdated_copy
+                && (error.is_none() || (entry.is_blocked() && !entry.is_recorded));
             let created_lsn = entry.reference.created_lsn;
             let view_lsn = created_lsn.and_then(|created_lsn| match reuse_check {
                 ReuseCheck::Always => None,
@@ -215,6 +229,8 @@ impl ReplicaState {
                     && entry.has_script()
                     && entry.void_rowid.is_none()
                     && !error.is_some_and(is_rowid_collision),
+                is_unchecked,
+                has_outdated_copy,
                 is_rewritten: entry.is_rewritten,
                 is_retry: entry.is_retry,
                 is_converted: entry.is_converted,

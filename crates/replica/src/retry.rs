@@ -9,11 +9,11 @@
 
 mod void_rowids;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
-    Error, ErrorKind, Result, TransactionId, bail,
-    script::{ReuseCheck, Script, ScriptAccesses, Statement, tokens::tokenize},
+    Error, ErrorKind, Result, TransactionId, bail, error,
+    script::{ReuseCheck, Script, ScriptAccesses, Statement, hash_name, tokens::tokenize},
     wire::WriteRef,
 };
 pub use void_rowids::find_value_integers;
@@ -23,9 +23,11 @@ pub(crate) use void_rowids::{
 };
 
 use crate::{
-    EntryState, OutboxEntry, ReplicaState, WriteMode, assignments::Assignments, derive_retry_id,
-    ledger::Change,
+    Dependence, EntryState, OutboxEntry, ReplicaState, ScriptDependences, WriteMode,
+    assignments::Assignments, derive_retry_id, ledger::Change,
 };
+
+const AGGREGATES: [&str; 6] = ["avg", "count", "max", "min", "sum", "total"];
 
 impl OutboxEntry {
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
@@ -41,13 +43,49 @@ impl OutboxEntry {
 fn is_copy(statement: &Statement) -> bool {
     let is_used = |tables: &[_]| !tables.is_empty() || !statement.bind.is_empty();
     statement.expect.as_ref().is_some_and(|expectation| is_used(&expectation.tables))
-        && tokenize(&statement.sql)
-            .skip(1)
-            .any(|it| it.is_keyword("SELECT") || it.is_keyword("FROM"))
+        && may_store_query_result(statement)
+}
+
+fn may_store_query_result(statement: &Statement) -> bool {
+    tokenize(&statement.sql).skip(1).any(|it| it.is_keyword("SELECT") || it.is_keyword("FROM"))
         && !tokenize(&statement.sql).next().is_some_and(|token| token.is_keyword("DELETE"))
 }
 
+/// Returns whether the recorded `script` write has stored or bound values that a query has read. A statement
+/// that has an aggregate, or reads a column that it assigns, is meant to run on the current rows.
+fn has_unchecked_copy(script: &Script, accesses: &ScriptAccesses) -> bool {
+    let mut dependences = ScriptDependences::new(script);
+    let (mut writing_indexes, mut relative_indexes) = (BTreeSet::new(), BTreeSet::new());
+    for change in script.write_set.iterate_changes().filter(|it| it.source.is_primary()) {
+        let is_relative = change.columns.iter().any(|(name, ..)| {
+            dependences.find_dependence(change, name) >= Dependence::Queried
+                && accesses.may_read_column(hash_name(&change.table), hash_name(name))
+        });
+        writing_indexes.insert(change.statement_index as usize);
+        relative_indexes.extend(is_relative.then_some(change.statement_index as usize));
+    }
+    script.statements.iter().enumerate().any(|(index, statement)| {
+        let tokens = Vec::from_iter(tokenize(&statement.sql));
+        let has_aggregate = tokens.windows(2).any(|call| {
+            call[1].text == "(" && AGGREGATES.iter().any(|name| call[0].is_keyword(name))
+        });
+        may_store_query_result(statement)
+            && !has_aggregate
+            && !relative_indexes.contains(&index)
+            && (!statement.bind.is_empty() || writing_indexes.contains(&index))
+    })
+}
+
 impl ReplicaState {
+    /// Returns whether the failed `entry`, which has `script`, is a `script` write whose recording may
+    /// have the only copy of rows that a newer write has changed.
+    pub(crate) fn has_outdated_copy(&self, entry: &OutboxEntry, script: &Script) -> bool {
+        entry.mode == WriteMode::Script
+            && entry.is_recorded
+            && has_unchecked_copy(script, &entry.accesses)
+            && self.has_changed_source(entry)
+    }
+
     /// Returns the reference under which the failed entry `id` is sent again. With `is_forced`,
     /// the application accepts that a write whose outcome is unknown is applied twice. An id that
     /// is known to be applied is always kept.
@@ -91,6 +129,19 @@ impl ReplicaState {
         };
         retry.is_opaque |= matches!(entry.state, EntryState::Unknown(_));
         retry.is_opaque &= retry.get_id() == id;
+        // It has no expectations with which the servers could notice the difference.
+        if !(is_forced && entry.is_guarded_force)
+            && entry.void_rowid.is_none()
+            && retry.new_script.as_ref().is_some_and(|it| self.has_outdated_copy(entry, it))
+        {
+            retry.is_guarded_force |= is_forced;
+            retry.state = EntryState::Cancelling(error!(
+                Conflict,
+                "a later write of this device may have changed the rows that this write copies: keep \
+                 mine to store the copied values, or force it until it runs on the current rows"
+            ));
+            return Ok(retry);
+        }
         if is_forced {
             let Some(script) = retry.new_script.as_mut().map(Arc::make_mut) else {
                 bail!(InvalidArgument, "write {id} is raw pages and has no SQL");
@@ -223,7 +274,7 @@ impl ReplicaState {
         recording: Option<Script>,
     ) -> Result<TransactionId> {
         let mut retry = self.build_retry(id, is_forced)?;
-        if let Some(mut script) = recording {
+        if let Some(mut script) = recording.filter(|_| retry.is_queued()) {
             (retry.mode, retry.is_recorded) = (WriteMode::Checked, true);
             let previous = self.get_entry(id)?;
             script.reuse_check = previous.select_reuse_check(script.reuse_check, retry.mode);

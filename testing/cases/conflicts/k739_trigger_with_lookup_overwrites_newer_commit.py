@@ -2,7 +2,7 @@
 The device inserts a newer event, which commits, and keeps mine. In the control, the trigger copies a value of the event.
 Expected: the newer status stays, or mine fails. "The newer value then stays, whichever side you keep"
 (resolve-conflicts.md).
-Fault: a lookup does not count as a copy, so mine stores the older status.
+Fault: mine stores the older status.
 """
 
 from support import Cluster, capture_error, check_result, exit_with_status

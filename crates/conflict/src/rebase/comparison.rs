@@ -117,7 +117,7 @@ impl Rebase<'_, '_> {
         for statement in script.statements.iter().filter(|statement| is_query(statement)) {
             self.find_pending_reads(&build_query_script(statement, script), rebased)?;
         }
-        if write.mode == WriteMode::Script && !planner.plan.has_rows() {
+        if write.mode == WriteMode::Script && !planner.plan.has_rows() && !write.has_outdated_copy {
             let refreshed = Script {
                 based_on: based_on.clone(),
                 ..self.scratch.database.load_script(write.id)?
@@ -158,6 +158,9 @@ impl Rebase<'_, '_> {
             return Ok(history);
         };
         self.verify_newer_values(write, &write_run.recorded)?;
+        if self.choice.is_some() && !restored_rows.is_empty() {
+            self.check_restored_inputs(write, &write_run.recorded, &restored_rows)?;
+        }
         let stored_cells = script.write_set.details.unshown_cells.iter().copied();
         let (mut inherited_cells, unshown_cells): (BTreeSet<_>, _) =
             stored_cells.partition(|cell| self.history.written.contains(cell));
@@ -165,6 +168,7 @@ impl Rebase<'_, '_> {
             (write_run.recorded.script.clone(), MovedRowids::new(&self.unused_rowids));
         let mut is_changed = !restored_rows.is_empty()
             || write.is_rewritten
+            || write.has_outdated_copy
             || !script.write_set.details.unshown_cells.is_empty();
         // The server may have lacked an offset of the time zone, or the values of a parent.
         let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());

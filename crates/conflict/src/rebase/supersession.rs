@@ -12,8 +12,8 @@ use std::{
 use lazypage_core::{
     Result, error,
     script::{
-        ChangeSource, Conflict, RowChange, RowChangeKind, RowRole, Script, Statement, Value,
-        hash_name,
+        ChangeSource, Conflict, RowChange, RowChangeKind, RowRole, Script, ScriptAccesses,
+        Statement, Value, hash_name,
     },
 };
 use lazypage_replica::{
@@ -35,7 +35,7 @@ use crate::{
 const MAX_REPEATED_STATEMENT_COUNT: usize = 64;
 
 /// The table, the key and the column of a cell.
-type Cell<'a> = (&'a str, &'a [(String, Value)], &'a str);
+pub(super) type Cell<'a> = (&'a str, &'a [(String, Value)], &'a str);
 
 /// What the newer writes have done to a cell that an older write changes.
 #[derive(Clone, Copy, PartialEq)]
@@ -64,6 +64,10 @@ pub(super) struct Supersession {
     exempt_cells: BTreeSet<u64>,
     /// The abbreviated old and new value of each cell in the stored recording of the current write.
     recorded_values: BTreeMap<u64, [Value; 2]>,
+    /// The abbreviated value that a trigger has stored last in each cell, in that recording.
+    pub trigger_values: BTreeMap<u64, Value>,
+    /// Those of the writes so far, including the current one.
+    pub accesses: Option<ScriptAccesses>,
 }
 
 fn iterate_primary_changes(recording: &Recording) -> impl Iterator<Item = &RowChange> {
@@ -74,6 +78,27 @@ fn hash_cell(change: &RowChange, name: &str) -> u64 {
     compute_cell_hash(&change.table, &change.key, name)
 }
 
+/// Returns the hashes under which any change of a cell counts against older writes.
+fn list_change_hashes((table, key, name): Cell) -> [u64; 3] {
+    let hash = compute_cell_hash(table, key, name);
+    [hash, compute_modification_hash(hash), compute_trigger_hash(hash)]
+}
+
+/// Fails if the value of `cell`, which the resolved `write` is to keep, is that of a newer write that can
+/// still be refused. The resolved write would not be undone then.
+pub(super) fn check_newer_value_is_applied(write: &FailedWrite, cell: Cell) -> Result<()> {
+    let mut hashes = list_change_hashes(cell).into_iter();
+    if !hashes.any(|hash| write.newer_assignments.contains_queued_cell(hash)) {
+        return Ok(());
+    }
+    let (id, (table, _, name)) = (write.id, cell);
+    let error = error!(
+        InvalidArgument,
+        "write {id} would overwrite {table}.{name}, which a queued later write of this device assigns: sync first"
+    );
+    Err(error.with_transaction_id(id))
+}
+
 /// Returns whether two runs have added the same amount to different old values.
 fn is_same_increment([old, new]: [&Value; 2], [other_old, other_new]: &[Value; 2]) -> bool {
     old != other_old
@@ -81,8 +106,14 @@ fn is_same_increment([old, new]: [&Value; 2], [other_old, other_new]: &[Value; 2
 }
 
 impl Supersession {
-    /// Starts a write that has the stored recording `original`.
-    fn begin_write(&mut self, original: &Recording) {
+    /// Starts `write`, which has the stored recording `original`.
+    fn begin_write(&mut self, write: &FailedWrite, original: &Recording) {
+        self.accesses.get_or_insert(ScriptAccesses::EMPTY).add_accesses(&write.accesses);
+        let changes = original.iterate_changes().filter(|it| it.source == ChangeSource::Trigger);
+        let cells =
+            changes.flat_map(|change| change.columns.iter().map(move |cell| (change, cell)));
+        self.trigger_values =
+            cells.map(|(it, (name, _, new))| (hash_cell(it, name), new.to_abbreviated())).collect();
         (self.exempt_cells, self.queried_cells, self.recorded_values) = Default::default();
         for change in iterate_primary_changes(original) {
             let statement = &original.script.statements[change.statement_index as usize];
@@ -119,12 +150,23 @@ impl Supersession {
             || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence)
     }
 
+    /// Returns whether a trigger of a newer write than `write` has changed a cell.
+    pub fn has_newer_trigger_value(&self, write: &FailedWrite, (table, key, name): Cell) -> bool {
+        self.has_newer_assignment(write, compute_trigger_hash(compute_cell_hash(table, key, name)))
+    }
+
+    /// Returns whether a newer write than `write` has changed `cell` in any way.
+    pub fn has_newer_change(&self, write: &FailedWrite, cell: Cell) -> bool {
+        list_change_hashes(cell).into_iter().any(|hash| self.has_newer_assignment(write, hash))
+    }
+
     /// Returns what the newer writes than `write` have done to a cell that `write` changes.
     pub fn find_newer_value(&self, write: &FailedWrite, (table, key, name): Cell) -> NewerValue {
         let hash = compute_cell_hash(table, key, name);
-        let by_trigger = self.has_newer_assignment(write, compute_trigger_hash(hash));
+        let by_trigger = self.has_newer_trigger_value(write, (table, key, name));
+        let accesses = self.accesses.as_ref().unwrap_or(&write.accesses);
         let is_chosen = self.has_newer_assignment(write, hash)
-            || (by_trigger && self.triggers.find_value(table, name) != Some(TriggerValue::Derived));
+            || (by_trigger && self.triggers.replaces_earlier_value(table, name, accesses));
         if self.exempt_cells.contains(&hash) {
             NewerValue::None
         } else if is_chosen && !self.queried_cells.contains(&hash) {
@@ -212,7 +254,7 @@ impl Rebase<'_, '_> {
         write: &FailedWrite,
         original: &Recording,
     ) -> Result<()> {
-        self.supersession.begin_write(original);
+        self.supersession.begin_write(write, original);
         if write.newer_assignments.has_cells()
             || self.supersession.last_first_sequence > write.first_sequence
         {
@@ -231,7 +273,7 @@ impl Rebase<'_, '_> {
         original: Recording,
     ) -> Result<Option<VerifiedRetry>> {
         self.supersession.triggers = self.scratch.load_triggers()?;
-        self.supersession.begin_write(&original);
+        self.supersession.begin_write(write, &original);
         if write.mode != WriteMode::Script {
             // The server applies it only with the changes of its recording.
             let is_replaced = |change: &RowChange| {
@@ -256,6 +298,7 @@ impl Rebase<'_, '_> {
             return Ok(None);
         }
         self.check_overwritten_cells(write, &current)?;
+        self.check_trigger_cells(write, &current)?;
         let recording = self.record_if_search_can_overwrite(write, original.script)?;
         Ok(Some(VerifiedRetry { recording }))
     }

@@ -15,15 +15,19 @@ pub(super) fn has_query(tokens: &[Token]) -> bool {
         || tokens.windows(2).any(|pair| pair[0].is_keyword("IN") && pair[1].text != "(")
 }
 
+/// Returns whether the trigger `body` has a DELETE, or can end before its last statement.
+pub(super) fn deletes_or_skips(body: &[Token]) -> bool {
+    let skips_statements =
+        |call: &[Token]| call[0].is_keyword("RAISE") && call[2].is_keyword("IGNORE");
+    body.iter().any(|token| token.is_keyword("DELETE")) || body.windows(3).any(skips_statements)
+}
+
 /// Returns whether the trigger with `header` and `body` fires on an INSERT, and only the inserted row
 /// decides which of its statements run. The `new` row of an UPDATE can hold a counter.
 pub(super) fn is_unconditional_insert_trigger(header: &[Token], body: &[Token]) -> bool {
-    let skips_statements =
-        |call: &[Token]| call[0].is_keyword("RAISE") && call[2].is_keyword("IGNORE");
     header.iter().any(|token| token.is_keyword("INSERT"))
         && !has_query(header)
-        && !body.iter().any(|token| token.is_keyword("DELETE"))
-        && !body.windows(3).any(skips_statements)
+        && !deletes_or_skips(body)
 }
 
 /// Returns `expression` without the column names of the `new` row, which are no stored columns.

@@ -2,14 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::script::tokens::{Token, tokenize};
+use lazypage_core::script::{
+    ScriptAccesses,
+    tokens::{Token, tokenize},
+};
 
 use super::copies::{
-    has_query, is_unconditional_insert_trigger, list_key_columns, remove_new_columns,
+    deletes_or_skips, has_query, is_unconditional_insert_trigger, list_key_columns,
+    remove_new_columns,
 };
 use super::expressions::{
-    Dependence, classify_expression, is_any_keyword, list_assignments, normalize_name,
+    Dependence, classify_expression, find_terminator, is_any_keyword, list_assignments,
+    normalize_name,
 };
+use super::inputs::TriggerInputs;
 
 /// Where triggers take the value of a column from. The highest of several sources counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +41,7 @@ struct ColumnSources {
     may_depend_on_rows: bool,
     /// The columns by which they select their rows.
     key_columns: BTreeSet<String>,
+    inputs: TriggerInputs,
 }
 
 /// The columns that the triggers of a schema store, by lowercase table and column. An empty column
@@ -43,6 +50,10 @@ struct ColumnSources {
 pub struct TriggerAssignments {
     columns: BTreeMap<(String, String), ColumnSources>,
     views: BTreeSet<String>,
+    /// The tables in which a trigger deletes rows.
+    deleted_tables: BTreeSet<String>,
+    /// The declared column names of each table that has a trigger.
+    declared_columns: BTreeMap<String, Vec<String>>,
 }
 
 fn reads_time(expression: &[Token]) -> bool {
@@ -82,6 +93,11 @@ impl TriggerAssignments {
         self.views.insert(name.to_ascii_lowercase());
     }
 
+    /// Sets the column names of `table`, which has a trigger.
+    pub fn set_columns(&mut self, table: &str, names: Vec<String>) {
+        self.declared_columns.insert(table.to_ascii_lowercase(), names);
+    }
+
     /// Adds the trigger on `table` that `sql` creates.
     pub fn add_trigger(&mut self, table: &str, sql: &str) {
         let table = table.to_ascii_lowercase();
@@ -89,14 +105,26 @@ impl TriggerAssignments {
         let header_length = tokens.iter().take_while(|token| !token.is_keyword("BEGIN")).count();
         let (header, body) = tokens.split_at(header_length);
         let is_unconditional = is_unconditional_insert_trigger(header, body);
+        let condition = &header[find_terminator(header, &["WHEN"])..];
+        let common_inputs =
+            if deletes_or_skips(body) { [condition, body] } else { [condition, &[]] };
+        let deletes = body.windows(3).filter(|tokens| tokens[0].is_keyword("DELETE"));
+        self.deleted_tables.extend(deletes.map(|tokens| normalize_name(&tokens[2])));
         for statement in body.split(|token| token.text == ";") {
+            let selection = &statement[find_terminator(statement, &["FROM", "WHERE"])..];
+            let add_inputs = |sources: &mut ColumnSources, expression: &[Token]| {
+                sources.inputs.add_statement(statement, expression, selection);
+                common_inputs.iter().for_each(|tokens| sources.inputs.add_names(tokens));
+            };
             let key_columns = list_key_columns(statement).filter(|_| is_unconditional);
             if let Some(index) = statement.iter().position(|token| token.is_keyword("INTO"))
                 && let [target, rest @ ..] = &statement[index + 1..]
             {
                 let rest = rest.iter().take_while(|token| !token.is_keyword("CONFLICT")).copied();
-                let column = (normalize_name(target), String::new());
-                let sources = self.add_source(&table, column, &Vec::from_iter(rest));
+                let (column, rest) =
+                    ((normalize_name(target), String::new()), Vec::from_iter(rest));
+                let sources = self.add_source(&table, column, &rest);
+                add_inputs(sources, &rest);
                 sources.may_depend_on_rows |= !is_unconditional;
             }
             for assignment in list_assignments(statement) {
@@ -108,6 +136,7 @@ impl TriggerAssignments {
                         || (!has_query(expression)
                             && reads_other_column(expression, &column, *target == table));
                     let sources = self.add_source(&table, (target.clone(), column), expression);
+                    add_inputs(sources, expression);
                     sources.value = sources.value.max(is_derived.then_some(TriggerValue::Derived));
                     sources.may_depend_on_rows |=
                         key_columns.is_none() || dependence > Dependence::Fallback;
@@ -167,6 +196,79 @@ impl TriggerAssignments {
         };
         self.find_value(table, column) == Some(TriggerValue::Chosen)
             && [column, ""].iter().filter_map(|name| find_sources(table, name)).all(is_independent)
+    }
+
+    fn iterate_sources(&self, table: &str, column: &str) -> impl Iterator<Item = &ColumnSources> {
+        let keys = [column, ""].map(|it| (table.to_ascii_lowercase(), it.to_ascii_lowercase()));
+        keys.into_iter().filter_map(|key| self.columns.get(&key))
+    }
+
+    /// Returns whether a trigger can change the rows of `table` in more than a timestamp.
+    fn is_changed_by_trigger(&self, table: &str) -> bool {
+        let mut columns = self.columns.keys().filter(|(target, _)| target == table);
+        self.deleted_tables.contains(table)
+            || columns
+                .any(|(_, name)| self.find_value(table, name) != Some(TriggerValue::Timestamp))
+    }
+
+    /// Returns whether writes with `accesses` can affect what triggers store in `column` of `table` only
+    /// through the rows that fire them.
+    pub fn has_unchanged_inputs(
+        &self,
+        table: &str,
+        column: &str,
+        accesses: &ScriptAccesses,
+    ) -> bool {
+        self.iterate_sources(table, column).all(
+            |ColumnSources { trigger_tables, inputs, .. }| {
+                !inputs.may_be_changed_by(table, accesses)
+                    && !self
+                        .views
+                        .iter()
+                        .chain(trigger_tables)
+                        .any(|name| inputs.may_read_name(name))
+                    && trigger_tables.is_disjoint(&self.views)
+                    && !trigger_tables.iter().any(|name| self.is_changed_by_trigger(name))
+            },
+        )
+    }
+
+    /// Returns whether a trigger that assigns `column` of `table` may read a stored column named `input`.
+    pub fn may_read_column(&self, table: &str, column: &str, input: &str) -> bool {
+        self.iterate_sources(table, column).any(|sources| sources.inputs.may_read_name(input))
+    }
+
+    /// Returns whether the value that a trigger stores in `column` of `table` replaces the one that earlier
+    /// writes with `accesses` have assigned, whatever that is.
+    pub fn replaces_earlier_value(
+        &self,
+        table: &str,
+        column: &str,
+        accesses: &ScriptAccesses,
+    ) -> bool {
+        let is_affected = |it: &ColumnSources| it.inputs.may_be_written_by(table, accesses);
+        match self.find_value(table, column) {
+            Some(TriggerValue::Chosen) => {
+                self.is_copy(table, column) || !self.iterate_sources(table, column).any(is_affected)
+            }
+            Some(TriggerValue::Timestamp) => true,
+            // The action of a foreign key has no trigger, and depends on the earlier value.
+            Some(TriggerValue::Derived) | None => false,
+        }
+    }
+
+    /// Returns the declared columns of `firing_table`, if its triggers assign `column` of `table`.
+    pub fn list_firing_columns(&self, table: &str, column: &str, firing_table: &str) -> &[String] {
+        let name = firing_table.to_ascii_lowercase();
+        let is_source =
+            self.iterate_sources(table, column).any(|it| it.trigger_tables.contains(&name));
+        self.declared_columns.get(&name).filter(|_| is_source).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns whether a trigger that assigns `column` of `table` compares the order of stored values, as
+    /// for a maximum. Its result is then the same in any order of the writes.
+    pub fn selects_extremum(&self, table: &str, column: &str) -> bool {
+        self.iterate_sources(table, column).any(|sources| sources.inputs.selects_extremum)
     }
 }
 
