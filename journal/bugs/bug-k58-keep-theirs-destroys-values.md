@@ -24,8 +24,11 @@ If a trigger adds to their number what it added on the device, their contributio
 **Found by the simulation's `resolutions` workload.** A choice for a whole row did not reach a later write. That write replaced a
 value of a row that both devices had inserted, or inserted a row again that was to stay deleted. Both follow the choice now.
 
-**Cost.** KeepTheirs for all rows fails if a kept change fires a trigger that stamps a listed column, such as `updated_at`.
-`PerRow` with KeepMine for that row succeeds. `conflicts/k58_theirs_is_refused_with_timestamp_trigger` shows that refusal.
+**A modification time is not overwritten either.** The first fix refused KeepTheirs if a kept change fired a trigger that sets `updated_at`. The verification now
+accepts a column in which triggers store only the time, since that time must date the kept change. The planner leaves out the same changes as before.
 
-**Tests.** The cases `conflicts/keep_theirs_destroys_their_values` and `conflicts/blocked_script_overrides_resolution`, and
+**Cost.** KeepTheirs for all rows fails if a kept change fires another trigger that assigns a listed column. That includes a time that depends on another column, such as
+`closed_at`. `PerRow` with KeepMine for that row succeeds.
+
+**Tests.** The cases `conflicts/k58_theirs_is_refused_with_timestamp_trigger`, `conflicts/keep_theirs_destroys_their_values` and `conflicts/blocked_script_overrides_resolution`, and
 `crates/cli/tests/client/conflicts/results.rs`.

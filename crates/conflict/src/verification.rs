@@ -2,7 +2,8 @@
 //!
 //! Invariants of a resolved write:
 //! - Its primary changes are those of the device's run, as the choice has edited them.
-//! - It changes no value that the choice keeps, and stores each value that the choice supplies.
+//! - It changes no value that the choice keeps, except a trigger's modification time, and stores each value
+//!   that the choice supplies.
 //! - Each value that it overwrites was seen by the device, was listed, or is from an earlier write of
 //!   the same resolution.
 
@@ -12,6 +13,7 @@ use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, bail, error,
     script::{RowChangeKind, Value},
 };
+use lazypage_replica::TriggerAssignments;
 
 use super::{
     Layer, RowCause, RowConflict,
@@ -25,7 +27,7 @@ use super::{
     rewrite::Form,
     side_effects::Differences,
     statement_run::StatementRun,
-    transitions::Transitions,
+    transitions::{Transition, Transitions},
     vacated_keys::VacatedKeys,
 };
 
@@ -95,6 +97,7 @@ pub(super) struct ResolvedStatement<'a> {
     pub deviation: &'a Deviation<'a>,
     pub differences: &'a Differences,
     pub vacated: &'a VacatedKeys,
+    pub triggers: &'a TriggerAssignments,
     /// Whether its recorded changes have a rowid that may no longer be that of the same row.
     pub names_moved_rowid: bool,
     /// Whether it now stores the rowid of an insert that was left out.
@@ -154,6 +157,15 @@ impl ResolvedStatement<'_> {
         }))
     }
 
+    /// Returns whether each value of `row` that `choice` keeps is a time that a trigger stores for any change.
+    fn changes_only_modification_time(&self, choice: &Choice, row: &Transition) -> bool {
+        !row.is_delete()
+            && row.iterate_overwritten_cells().all(|(name, _)| {
+                !choice.protects_cell(&row.table, &row.key, name)
+                    || self.triggers.is_modification_time(&row.table, name)
+            })
+    }
+
     /// Fails with `InvalidArgument` if `choice` is impossible, and with `Conflict` if the write has to
     /// be listed again. `histories` cover the statements and writes before this one.
     pub fn verify_changes(&self, choice: &Choice, histories: [&CellHistory; 2]) -> Result<()> {
@@ -162,7 +174,9 @@ impl ResolvedStatement<'_> {
         }
         self.verify_primary_changes(choice)?;
         let [_, transitions] = &self.differences.transitions;
-        if let Some(row) = transitions.values().find(|it| self.vacated.is_violation(choice, it)) {
+        let mut violations =
+            transitions.values().filter(|it| self.vacated.is_violation(choice, it));
+        if let Some(row) = violations.find(|it| !self.changes_only_modification_time(choice, it)) {
             return Err(self.describe_refusal(&format!(
                 "overwrites a kept value of {} through a trigger, a view or REPLACE: keep mine for that row, or \
                  discard the write",

@@ -203,6 +203,9 @@ impl Rebase<'_, '_> {
                     .retain(|row| !own_changes.has_all_values(row) && !history.has_all_values(row));
             }
             if let Some(choice) = planner.choice {
+                if choice.overrides_any_value() {
+                    self.load_triggers()?;
+                }
                 let (write_id, differences) = (write.id, &differences);
                 ResolvedStatement {
                     write_id,
@@ -210,6 +213,7 @@ impl Rebase<'_, '_> {
                     deviation,
                     differences,
                     vacated: &vacated,
+                    triggers: &self.supersession.triggers,
                     names_moved_rowid,
                     stores_unused_rowid,
                 }

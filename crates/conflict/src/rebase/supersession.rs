@@ -56,7 +56,7 @@ pub(super) struct Supersession {
     first_sequences: BTreeMap<u64, u64>,
     /// The highest [`FailedWrite::first_sequence`] of the rebased writes.
     last_first_sequence: u64,
-    /// Empty until a write has a newer one.
+    /// Empty until a write has a newer one, or the choice overrides a value.
     pub triggers: Rc<TriggerAssignments>,
     /// The cells whose new values the current write computes with a subquery that reads their columns.
     queried_cells: BTreeSet<u64>,
@@ -258,11 +258,17 @@ impl Rebase<'_, '_> {
         if write.newer_assignments.has_cells()
             || self.supersession.last_first_sequence > write.first_sequence
         {
-            match self.scratch.load_triggers() {
-                // Without the schema's pages, the write cannot run either.
-                Err(error) if is_page_miss(&error) => {}
-                triggers => self.supersession.triggers = triggers?,
-            }
+            self.load_triggers()?;
+        }
+        Ok(())
+    }
+
+    /// Sets [`Supersession::triggers`].
+    pub(super) fn load_triggers(&mut self) -> Result<()> {
+        match self.scratch.load_triggers() {
+            // Without the schema's pages, the write cannot run either.
+            Err(error) if is_page_miss(&error) => {}
+            triggers => self.supersession.triggers = triggers?,
         }
         Ok(())
     }

@@ -42,6 +42,8 @@ struct ColumnSources {
     /// The columns by which they select their rows.
     key_columns: BTreeSet<String>,
     inputs: TriggerInputs,
+    /// Whether one of them fails [`is_unconditional_time`].
+    has_other_value: bool,
 }
 
 /// The columns that the triggers of a schema store, by lowercase table and column. An empty column
@@ -64,6 +66,14 @@ fn reads_time(expression: &[Token]) -> bool {
         || expression.windows(3).any(|call| {
             is_any_keyword(call.first(), &FUNCTIONS) && call[1].text == "(" && call[2].text == ")"
         })
+}
+
+/// Returns whether `expression` reads the time and no column, and the WHEN clause `condition` reads only `column`.
+fn is_unconditional_time(expression: &[Token], condition: &[Token], column: &str) -> bool {
+    reads_time(expression)
+        && !reads_other_column(expression, "", true)
+        && !has_query(condition)
+        && condition.windows(2).all(|it| it[0].text != "." || normalize_name(&it[1]) == column)
 }
 
 /// Returns whether `expression`, which has no subquery, names a stored column other than `column`.
@@ -135,7 +145,9 @@ impl TriggerAssignments {
                     let is_derived = dependence == Dependence::Certain
                         || (!has_query(expression)
                             && reads_other_column(expression, &column, *target == table));
+                    let is_time = is_unconditional_time(expression, condition, &column);
                     let sources = self.add_source(&table, (target.clone(), column), expression);
+                    sources.has_other_value |= !is_time;
                     add_inputs(sources, expression);
                     sources.value = sources.value.max(is_derived.then_some(TriggerValue::Derived));
                     sources.may_depend_on_rows |=
@@ -201,6 +213,12 @@ impl TriggerAssignments {
     fn iterate_sources(&self, table: &str, column: &str) -> impl Iterator<Item = &ColumnSources> {
         let keys = [column, ""].map(|it| (table.to_ascii_lowercase(), it.to_ascii_lowercase()));
         keys.into_iter().filter_map(|key| self.columns.get(&key))
+    }
+
+    /// Returns whether triggers store in `column` of `table` only the time of the change that fires them.
+    pub fn is_modification_time(&self, table: &str, column: &str) -> bool {
+        self.find_value(table, column) == Some(TriggerValue::Timestamp)
+            && self.iterate_sources(table, column).all(|sources| !sources.has_other_value)
     }
 
     /// Returns whether a trigger can change the rows of `table` in more than a timestamp.
