@@ -22,7 +22,7 @@ failed one. The older value then replaced the newer one (K526, K527). That happe
   device first, so that an increment or an edit of another row is still retried. A script that searches may overlap in any row (K736).
 - A blocked `script` write that reads its column in a subquery may or may not build on the newer value, so the conflict lists both values (K731).
 - The SQL of the schema's triggers says whether a trigger chooses a value, stores the time, or derives it from the current rows. The map has a third hash for
-  a cell that a newer write's trigger has changed. The resolved write restores a newer value that an older trigger replaces with a copy (K739, K925).
+  a cell that a newer write's trigger has changed. The resolved write restores a newer value that an older trigger replaces, if the older write cannot have affected that value (K739, K925, K951).
 - A released `script` write that searches, and can assign a column that a newer write has assigned, is sent with the expectations of its run on the device (K736).
 - A queued write without a recording runs on the device before it is sent, if it can write a column that a failed write can write.
   One that was sent before the failure needs no run: it commits only if it does not depend on the failed write. The first version counted it
@@ -47,6 +47,8 @@ None of these was built.
 - An older write's trigger can store its own time over a newer timestamp, as any offline write does.
 - A newer `script` write counts with the cells of its run on the device.
 - A replica of release 0.4.0 has not stored the cells of its earlier commits. Each value that has changed since the refusal counts as newer (K738).
+- A newer trigger or view that stores the committed value does not count (K950).
+- A queued write supersedes an assignment even if it is discarded after the resolution (K954).
 - A form that saves all columns supersedes all of them.
 - A value that the application has computed counts as a chosen one.
 - All triggers that assign one column share its class. If one derives the value, none is restored.
