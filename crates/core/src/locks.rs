@@ -35,8 +35,11 @@ struct WaitQueue {
 
 impl WaitQueue {
     const fn new() -> Self {
-        let (mutex, condition) = (sync::Mutex::new(()), sync::Condvar::new());
-        Self { waiter_count: AtomicU32::new(0), mutex, condition }
+        Self {
+            waiter_count: AtomicU32::new(0),
+            mutex: sync::Mutex::new(()),
+            condition: sync::Condvar::new(),
+        }
     }
 
     fn lock_mutex(&self) -> sync::MutexGuard<'_, ()> {
