@@ -89,7 +89,7 @@ class Client:
     def create_volume(self, volume: str, *, page_size: int = 4096) -> None: ...
     def delete_volume(self, volume: str) -> None: ...
     def import_file(self, path: _Path, volume: str, *, is_new: bool = False) -> int:
-        """Creates `volume` from a SQLite file. `is_new` declares that it has no write to `volume`."""
+        """Creates `volume` from a SQLite file. With `is_new`, it has no write to `volume`."""
     @staticmethod
     def close_imported_files() -> None:
         """Closes the descriptors that imports have kept. No connection may use those files."""

@@ -27,7 +27,7 @@ class AttemptObjects:
                 self._keyless_instances.append(instance)
 
     def remove_assigned_keys(self) -> None:
-        """Makes the inserted instances new again. `save` then fills in the keys that refer to them."""
+        """Makes the inserted instances new again. `save` fills in the foreign keys to them."""
         inserted_ids = {id(instance) for instance in self._keyless_instances}
         for instance in self._saved_instances:
             for field in instance._meta.concrete_fields:
