@@ -5,7 +5,6 @@
 //! - Reads before a transaction's first write take no lock, and that write is based on all of them.
 //! - If an error other than `SqlError` loses part of a transaction, no later part of it commits.
 
-mod counters;
 mod execution;
 mod lookahead;
 #[cfg(feature = "native")]
@@ -17,12 +16,12 @@ mod syntax;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub use counters::UnknownCounters;
 use lazypage_core::{
     ErrorKind, Result, bail, error,
     script::{Counters, Rows, Script, Statement, tokens::tokenize},
 };
 pub use lazypage_executor::TransactionBoundaries;
+pub use lazypage_executor::UnknownCounters;
 pub(crate) use lazypage_executor::check_transaction_control;
 use lazypage_executor::{TransactionControl, split_statements};
 #[cfg(feature = "native")]

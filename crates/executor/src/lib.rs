@@ -44,4 +44,5 @@ pub use run::parents::is_read_optional;
 pub use run::step::is_output_limit_error;
 pub use statement::boundaries::{TransactionBoundaries, check_transaction_control};
 pub use statement::control::{TransactionControl, parse_transaction_control};
+pub use statement::counters::UnknownCounters;
 pub use statement::lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};

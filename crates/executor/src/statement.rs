@@ -2,6 +2,7 @@
 
 pub mod boundaries;
 pub mod control;
+pub mod counters;
 pub mod lexer;
 mod location;
 mod prepared;

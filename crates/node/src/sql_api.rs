@@ -14,7 +14,7 @@ use lazypage_core::{
         Envelope, Frame, FrameDecoder, Operation, RemoteWrite, Request, VolumeRef, encode_envelope,
     },
 };
-use lazypage_executor::may_write;
+use lazypage_executor::{UnknownCounters, may_write};
 use lazypage_transport::server::{
     DeviceRequest, FrameSink, RequestContext, RequestHandler, SqlEndpoint, SqlRequest,
 };
@@ -161,16 +161,17 @@ async fn convert_json<T: Send + 'static>(
 fn parse_operation(endpoint: SqlEndpoint, body: &[u8], time_ms: u64) -> Result<Operation> {
     let text = str::from_utf8(body)
         .map_err(|cause| error!(InvalidArgument, "the body is not UTF-8: {cause}"))?;
-    let complete_script = |script| {
+    let complete_script = |script| -> Result<_> {
+        UnknownCounters::OUTSIDE_CONNECTION.check_script(&script)?;
         let time_zone = TimeZone::Transitions(vec![(0, 0)]);
-        Box::new(Script { time_ms, seed: rand::random(), time_zone, ..script })
+        Ok(Box::new(Script { time_ms, seed: rand::random(), time_zone, ..script }))
     };
     if endpoint == SqlEndpoint::Query {
-        return Ok(Operation::Query(complete_script(parse_script(text)?)));
+        return Ok(Operation::Query(complete_script(parse_script(text)?)?));
     }
     let (script, ExecuteOptions { transaction_id, based_on, mode }) =
         parse_script_with_options(text)?;
-    let mut script = complete_script(script);
+    let mut script = complete_script(script)?;
     let transaction_id = transaction_id.map(|text| text.parse()).transpose()?;
     if !script.statements.iter().any(|statement| may_write(&statement.sql)) {
         return Ok(Operation::Query(script));

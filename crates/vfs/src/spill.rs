@@ -17,13 +17,17 @@ pub(crate) fn exceeds_memory_threshold(byte_count: u64) -> bool {
 
 /// An unnamed file, deleted when it is dropped.
 #[derive(Debug)]
-pub(crate) struct SpillFile(File);
+pub(crate) struct SpillFile {
+    file: File,
+    process_id: u32,
+}
 
 impl SpillFile {
     #[cfg(not(target_family = "wasm"))]
     pub fn create() -> io::Result<Self> {
         let directory = with_environment(|environment| environment.temporary_directory.clone());
-        directory.map_or_else(tempfile::tempfile, tempfile::tempfile_in).map(Self)
+        let file = directory.map_or_else(tempfile::tempfile, tempfile::tempfile_in)?;
+        Ok(Self { file, process_id: std::process::id() })
     }
 
     #[cfg(target_family = "wasm")]
@@ -31,22 +35,33 @@ impl SpillFile {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// A forked child shares the file with its parent, and its destructors roll back into it.
+    fn get_own_file(&self) -> io::Result<&File> {
+        if std::process::id() != self.process_id {
+            let message = format!("a temporary file belongs to process {}", self.process_id);
+            return Err(io::Error::other(message));
+        }
+        Ok(&self.file)
+    }
+
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut file = self.get_own_file()?;
         #[cfg(unix)]
         if cfg!(unix) {
-            return std::os::unix::fs::FileExt::read_exact_at(&self.0, buffer, offset);
+            return std::os::unix::fs::FileExt::read_exact_at(file, buffer, offset);
         }
-        (&self.0).seek(SeekFrom::Start(offset))?;
-        (&self.0).read_exact(buffer)
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_exact(buffer)
     }
 
     pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.get_own_file()?;
         #[cfg(unix)]
         if cfg!(unix) {
-            return std::os::unix::fs::FileExt::write_all_at(&self.0, bytes, offset);
+            return std::os::unix::fs::FileExt::write_all_at(file, bytes, offset);
         }
-        self.0.seek(SeekFrom::Start(offset))?;
-        self.0.write_all(bytes)
+        file.seek(SeekFrom::Start(offset))?;
+        file.write_all(bytes)
     }
 }
 
@@ -99,7 +114,7 @@ impl TemporaryFile {
             self.reserve_length(length)?;
         }
         match &self.file {
-            Some(file) => file.0.set_len(length)?,
+            Some(file) => file.get_own_file()?.set_len(length)?,
             None => self.memory.resize(length as usize, 0),
         }
         self.length = length;

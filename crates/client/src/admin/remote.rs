@@ -5,7 +5,7 @@ use lazypage_core::{
     script::{Rows, Script},
     wire::{Frame, Operation, QueryRows, RemoteWrite},
 };
-use lazypage_executor::{capture_time_zone, may_write};
+use lazypage_executor::{UnknownCounters, capture_time_zone, may_write};
 
 use super::{find_frame, generate_id_bytes, reference_by_name};
 use crate::{
@@ -16,7 +16,7 @@ impl Client {
     /// Runs the read-only `script` on the servers, on a snapshot that has every commit which was
     /// acknowledged before the call. It downloads only the rows, of at most 16 MiB.
     pub fn query_remote(&self, volume: &str, script: &Script) -> Result<QueryResult> {
-        let operation = Operation::Query(self.complete_remote_script(script.clone()));
+        let operation = Operation::Query(self.complete_remote_script(script.clone())?);
         let (frames, statistics) = self.send_remote_operation(volume, operation)?;
         let Ok([Frame::Snapshot(snapshot), Frame::Rows(result)]) = <[Frame; 2]>::try_from(frames)
         else {
@@ -61,7 +61,7 @@ impl Client {
         let id = options.transaction_id.unwrap_or_else(|| TransactionId(generate_id_bytes()));
         let write = RemoteWrite {
             transaction_id: id,
-            script: self.complete_remote_script(script),
+            script: self.complete_remote_script(script)?,
             requires_changed_rows: options.mode == Some(WriteMode::Script),
             is_dated: true,
         };
@@ -109,11 +109,12 @@ impl Client {
         }
     }
 
-    /// Adds this machine's time, a seed and its time zone.
-    fn complete_remote_script(&self, mut script: Script) -> Box<Script> {
+    /// Adds this machine's time, a seed and its time zone. Fails if `script` reads a counter of an earlier call.
+    fn complete_remote_script(&self, mut script: Script) -> Result<Box<Script>> {
+        UnknownCounters::OUTSIDE_CONNECTION.check_script(&script)?;
         self.pin_time_and_seed(&mut script);
         capture_time_zone(&mut script);
-        Box::new(script.to_wire())
+        Ok(Box::new(script.to_wire()))
     }
 
     fn send_remote_operation(

@@ -8,7 +8,6 @@ use lazypage_core::{
     },
 };
 
-use super::counters::add_rowid_guard;
 use super::syntax::{StatementKind, has_returning_clause};
 use super::{Connection, Opening, Phase, StatementResult};
 use crate::{ReadOptions, WriteMode, sql::DEFER_FOREIGN_KEYS};
@@ -325,4 +324,13 @@ impl Connection {
 
 pub(super) fn build_script(statements: impl IntoIterator<Item = Statement>) -> Script {
     Script { statements: statements.into_iter().collect(), ..Script::default() }
+}
+
+/// Makes `script` fail at its current end unless one of its INSERTs has set the unknown rowid, which is 0.
+fn add_rowid_guard(script: &mut Script) {
+    const GUARD_SQL: &str = "SELECT 1 WHERE last_insert_rowid() <> 0";
+    if script.statements.iter().all(|statement| statement.sql != GUARD_SQL) {
+        let bind = vec!["has_last_insert_rowid".into()];
+        script.statements.push(Statement { bind, ..Statement::new(GUARD_SQL) });
+    }
 }

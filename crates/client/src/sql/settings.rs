@@ -86,13 +86,10 @@ impl ConnectionSettings {
     /// Fails if `script` reads a counter of an earlier call. Calls can share a handle, so that is known
     /// only after [`Self::set_counters`].
     pub(super) fn check_counters(&self, script: &Script) -> Result<()> {
-        let is_unknown = !self.has_counters;
-        let counters = UnknownCounters {
-            is_rowid_unknown: is_unknown,
-            is_change_count_unknown: is_unknown,
-            is_total_unknown: false,
-        };
-        counters.check_script(script)
+        match self.has_counters {
+            true => Ok(()),
+            false => UnknownCounters::OUTSIDE_CONNECTION.check_script(script),
+        }
     }
 
     /// Makes reads leave out a write whose outcome another call awaits, as those of a

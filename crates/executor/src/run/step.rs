@@ -20,8 +20,8 @@ use crate::run::virtual_tables::{
     digest_index_versions, probe_spatial_rows, record_spatial_changes,
 };
 use crate::session::Session;
-use crate::statement::Step;
 use crate::statement::lexer::Verb;
+use crate::statement::{PreparedStatement, Step};
 use crate::tracker::{TrackedStatement, contains_placeholder};
 use crate::verify::comparison::{Comparison, TableDigest};
 use crate::verify::digest::ResultDigest;
@@ -45,10 +45,15 @@ pub struct RowSink<'a> {
 }
 
 impl RowSink<'_> {
-    fn add_row(&mut self, row: &[ValueRef<'_>], session: &Session) -> Result<()> {
+    fn add_row(
+        &mut self,
+        row: &[ValueRef<'_>],
+        prepared: &PreparedStatement,
+        session: &Session,
+    ) -> Result<()> {
         let rowids = &session.tracker.borrow().rowids;
         if self.records_placeholders {
-            self.record_placeholders(row, rowids)?;
+            self.record_placeholders(row, prepared, rowids)?;
         }
         if self.bound_values.is_none() {
             let values = row.iter().take(self.bind_names.len());
@@ -81,23 +86,33 @@ impl RowSink<'_> {
     }
 
     /// Notes the columns that have only keys of this transaction's rows in one sequential table.
-    fn record_placeholders(&mut self, row: &[ValueRef<'_>], rowids: &RowidAssigner) -> Result<()> {
+    fn record_placeholders(
+        &mut self,
+        row: &[ValueRef<'_>],
+        prepared: &PreparedStatement,
+        rowids: &RowidAssigner,
+    ) -> Result<()> {
         let Some(ResultDigest { sequential_tables: tables, .. }) = &mut self.digest else {
             return Ok(());
         };
-        let find_table = |value: &ValueRef<'_>| match *value {
+        // The tables that one statement and its triggers fill have the same placeholders.
+        let find_table = |(index, value): (usize, &ValueRef<'_>)| match *value {
             ValueRef::Integer(rowid) if is_placeholder(rowid) => {
-                Some(rowids.find_sequential_rows(rowid).next()?.0)
+                let origin = prepared.origin_tags.get(index);
+                let rows = rowids.find_sequential_rows(rowid);
+                Some(rows.min_by_key(|(table, ordinal)| (Some(table) != origin, *ordinal))?.0)
             }
             _ => None,
         };
         if self.bound_values.is_none() {
-            *tables = row.iter().map(find_table).collect();
+            *tables = row.iter().enumerate().map(find_table).collect();
             tables.truncate(tables.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
         }
         for (index, value) in row.iter().enumerate() {
             let table = tables.get(index).copied().flatten();
-            if find_table(value) != table || (table.is_none() && contains_placeholder(*value)) {
+            if find_table((index, value)) != table
+                || (table.is_none() && contains_placeholder(*value))
+            {
                 bail!(
                     Unsupported,
                     "column {index} of the result has the placeholder of a sequential table's row, which a \
@@ -237,8 +252,9 @@ fn run_tracked_statement<'a>(
     if sink.returned_rows.is_some() {
         session.handle.start_source_row_trace();
     }
-    let result =
-        prepared.compiled.run(&session.handle, arguments, |row| sink.add_row(row, session));
+    let result = prepared
+        .compiled
+        .run(&session.handle, arguments, |row| sink.add_row(row, prepared, session));
     if let Some(rows) = &mut sink.returned_rows {
         rows.source_tables = session.handle.take_source_rows();
     }

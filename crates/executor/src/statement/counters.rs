@@ -3,9 +3,10 @@
 
 use lazypage_core::{
     Result, bail,
-    script::{Script, Statement, tokens::tokenize},
+    script::{Script, tokens::tokenize},
 };
-use lazypage_executor::{Verb, find_verb};
+
+use super::lexer::{Verb, find_verb};
 
 /// The counters of a connection that have no value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +20,10 @@ pub struct UnknownCounters {
 }
 
 impl UnknownCounters {
+    /// Those of a call outside a connection, which keeps no counter from earlier calls.
+    pub const OUTSIDE_CONNECTION: Self =
+        Self { is_rowid_unknown: true, is_change_count_unknown: true, is_total_unknown: false };
+
     /// Notes that `script` runs as a whole.
     pub fn handle_script(&mut self, script: &Script) {
         for verb in script.statements.iter().map(|statement| find_verb(&statement.sql)) {
@@ -30,7 +35,7 @@ impl UnknownCounters {
     }
 
     /// Notes the statement `sql`, which sets counters for the later ones of its transaction.
-    pub(super) fn handle_statement(&mut self, sql: &str) {
+    pub fn handle_statement(&mut self, sql: &str) {
         let verb = find_verb(sql);
         self.is_rowid_unknown &= verb != Verb::Insert;
         self.is_change_count_unknown &= !matches!(verb, Verb::Insert | Verb::UpdateOrDelete);
@@ -46,7 +51,7 @@ impl UnknownCounters {
     }
 
     /// Fails if `sql` calls the function of an unknown counter.
-    pub(crate) fn check_statement(&self, sql: &str) -> Result<()> {
+    pub fn check_statement(&self, sql: &str) -> Result<()> {
         if !self.is_rowid_unknown && !self.is_change_count_unknown && !self.is_total_unknown {
             return Ok(());
         }
@@ -72,14 +77,5 @@ impl UnknownCounters {
             }
         }
         Ok(())
-    }
-}
-
-/// Makes `script` fail at its current end unless one of its INSERTs has set the unknown rowid, which is 0.
-pub(super) fn add_rowid_guard(script: &mut Script) {
-    const GUARD_SQL: &str = "SELECT 1 WHERE last_insert_rowid() <> 0";
-    if script.statements.iter().all(|statement| statement.sql != GUARD_SQL) {
-        let bind = vec!["has_last_insert_rowid".into()];
-        script.statements.push(Statement { bind, ..Statement::new(GUARD_SQL) });
     }
 }
