@@ -22,4 +22,6 @@ Status: fixed
 **Not changed.** A row that one commit stores again under its explicit id is the same row, as after an UPDATE, so only the returned columns count. The tester's case expected a conflict
 for a reload of that kind, and that check was removed. A commit without a key list, such as raw pages, also compares only the returned columns.
 
+**Superseded** by [K1015](bug-k1015-token-misses-row-moved-by-extension.md), which compares the rows with the token's snapshot, also after a commit without a key list.
+
 **Test.** `rowids/token_misses_row_moved_by_rewrite`.

@@ -80,6 +80,11 @@ impl<S: PageSource> Database<S> {
         Ok(Self { source, header: Some(header.ok_or(Failure::Malformed)?), page_bytes: page.len() })
     }
 
+    /// Returns the counter that each change of the schema increments.
+    pub fn get_schema_cookie(&self) -> u32 {
+        self.header.map_or(0, |header| header.schema_fields[0])
+    }
+
     pub fn get_user_version(&self) -> i32 {
         self.header.map_or(0, |header| header.schema_fields[1].cast_signed())
     }

@@ -7,6 +7,7 @@
 mod recording_locks;
 mod registry;
 mod row_check;
+mod row_comparison;
 mod row_lookup;
 mod turn;
 

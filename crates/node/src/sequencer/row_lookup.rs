@@ -14,7 +14,7 @@ use lazypage_core::{
     wire::{WriteRef, derive_retry_id},
 };
 
-use super::Sequencer;
+use super::{Sequencer, row_comparison::find_differing_rows};
 
 /// A lookup yields its thread after this many units of work, each below a microsecond. In a volume's
 /// turn, that moves the lookup off the serial path.
@@ -151,7 +151,7 @@ impl RowView {
             return Ok(rowids.iter_ranges().map(|range| (range, RowFate::Rewritten)).collect());
         };
         let lineage = self.trace_lineage(keys, table, view_lsn).await?;
-        let mut fates = self.find_lineage_fates(keys, &lineage, rowids).await?;
+        let mut fates = self.find_lineage_fates(keys, (table, &lineage), view_lsn, rowids).await?;
         let mut changed = RowidSet::from_iter(fates.iter().map(|(range, _)| range.clone()));
         if changed.is_empty() {
             return Ok(fates);
@@ -173,7 +173,7 @@ impl RowView {
                 fates.remove(range);
             }
             let lineage = self.trace_lineage(keys, table, lsn).await?;
-            fates.extend(self.find_lineage_fates(keys, &lineage, &rowids).await?);
+            fates.extend(self.find_lineage_fates(keys, (table, &lineage), lsn, &rowids).await?);
         }
         let weaken_fate = |(range, fate)| match fate {
             RowFate::Replaced(lsn) if lsn <= self.uncertain_lsn => {
@@ -184,23 +184,38 @@ impl RowView {
         Ok(fates.into_iter().map(weaken_fate).collect())
     }
 
-    /// Like [`TableLineage::find_fates`]. For a token, a row that may be renumbered counts as replaced.
+    /// Like [`TableLineage::find_fates`], for the `lineage` since `view_lsn`. For a token, a row that may be
+    /// renumbered counts as replaced unless it still has all its values.
     async fn find_lineage_fates(
         &self,
         keys: &KeyLookup<'_>,
-        lineage: &TableLineage,
+        (table, lineage): (&str, &TableLineage),
+        view_lsn: Lsn,
         rowids: &RowidSet,
     ) -> Result<FateMap> {
-        let fates = lineage.find_fates(keys, rowids).await?;
+        let mut fates = lineage.find_fates(keys, rowids).await?;
         if !(self.is_of_token && lineage.may_be_renumbered()) {
             return Ok(fates);
         }
+        let undecided = fates.iter().filter(|(_, fate)| !matches!(fate, RowFate::Replaced(_)));
+        let mut candidates = RowidSet::from_iter(undecided.map(|(range, _)| range.clone()));
         let head_lsn = keys.sequencer.get_head().snapshot.id.lsn;
-        let replace_row = |(range, fate)| match fate {
-            RowFate::Replaced(_) => (range, fate),
-            _ => (range, RowFate::Replaced(head_lsn)),
-        };
-        Ok(fates.into_iter().map(replace_row).collect())
+        // If key lists decide about all commits after the last rewrite, an update in those is no difference.
+        let rewrite_lsn = Some(lineage.get_rewrite_lsn()).filter(|lsn| {
+            let later = keys.trace_lineage(table, *lsn);
+            (view_lsn < *lsn && *lsn < head_lsn)
+                && !later.may_be_renumbered()
+                && !later.has_restore()
+        });
+        for lsn in rewrite_lsn.into_iter().chain([head_lsn]) {
+            if !candidates.is_empty() {
+                let search =
+                    find_differing_rows(keys.sequencer, [view_lsn, lsn], table, candidates);
+                candidates = Box::pin(search).await?;
+            }
+        }
+        fates.extend(candidates.iter_ranges().map(|range| (range, RowFate::Replaced(head_lsn))));
+        Ok(fates)
     }
 
     /// Returns the fates of those `rowids` of `table` that the view may have from an own write without

@@ -98,10 +98,24 @@ impl TableLineage {
         !self.foreign_tables.is_empty()
     }
 
-    /// Returns whether a VACUUM or a rebuild of the table may have given its rowids to other rows.
+    /// Returns whether a VACUUM, a rebuild or a commit without a key list may have given the table's
+    /// rowids to other rows.
     pub fn may_be_renumbered(&self) -> bool {
-        let is_rewritten = |member: &LineageMember| member.lsns.rewritten_table > self.since;
-        self.members.iter().any(|member| member.arrival_lsn.is_some() || is_rewritten(member))
+        self.get_rewrite_lsn() > self.since
+            || self.members.iter().any(|member| member.arrival_lsn.is_some())
+    }
+
+    /// Returns whether a restore follows the view.
+    pub fn has_restore(&self) -> bool {
+        self.restore_lsn.is_some()
+    }
+
+    /// Returns the last commit that has rewritten the table as a whole or has no key list, or 0.
+    pub fn get_rewrite_lsn(&self) -> Lsn {
+        self.members
+            .iter()
+            .map(|member| member.lsns.rewritten_table)
+            .fold(self.unknown_lsn, Lsn::max)
     }
 
     /// Returns the fates of `rowids`.
@@ -111,8 +125,7 @@ impl TableLineage {
         if self.since < self.floor_lsn {
             return Ok(assign_to_all(create_fate(self.floor_lsn)));
         }
-        let rewrite_lsns = self.members.iter().map(|member| member.lsns.rewritten_table);
-        let rewrite_lsn = rewrite_lsns.fold(self.unknown_lsn, Lsn::max);
+        let rewrite_lsn = self.get_rewrite_lsn();
         let has_unlisted_deletes = rewrite_lsn > self.since || self.restore_lsn.is_some();
         let has_other_table = self.members.iter().any(|member| member.arrival_lsn.is_some());
 

@@ -144,7 +144,9 @@ async fn add_changes(
     commit.user_version =
         Some(new.get_user_version()).filter(|version| *version != old.get_user_version());
 
+    // DDL can rewrite rows and leave an equal schema, as when it drops a column and adds it again.
     let has_exact_keys = keys.coverage == KeyCoverage::Complete
+        && old.get_schema_cookie() == new.get_schema_cookie()
         && keys.tables.iter().all(|table| table.change == TableChange::None)
         && (Arc::ptr_eq(&old_schema, &new_schema) || old_schema.entries == new_schema.entries);
     let mut comparison = SnapshotComparison::new(&databases, max_bytes);
