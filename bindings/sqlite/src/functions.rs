@@ -4,10 +4,11 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use lazypage_client::{
-    ConflictToken, Replica, Resolution, Script, TransactionId, WriteOptions, WriteResult,
-    WriteState, WriteStatus, json, parse_script,
+    ConflictToken, Replica, Resolution, Script, TransactionId, WriteMode, WriteOptions,
+    WriteResult, WriteState, WriteStatus, json, parse_script,
 };
 use lazypage_core::{Result, bail, error};
 use lazypage_replica::derive_retry_id;
@@ -19,7 +20,7 @@ use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
 use crate::host_connection::HostConnection;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean};
-use crate::row_changes::{Renumbering, ReplacedCollations};
+use crate::row_changes::{Renumbering, ReplacedBuiltins};
 use crate::unreported::is_nested;
 use crate::update_hook::install_hook;
 
@@ -83,8 +84,13 @@ impl Call {
         let connection = find_open_file(self.name_address)?.1;
         // SAFETY: SQLite is inside a function of this connection.
         unsafe { connection.check_unsupported_settings(is_write) }?;
-        ReplacedCollations::check_script(self.connection, replica, script, is_write)?;
         find_unknown_counters(replica.get_settings()).check_script(script)
+    }
+
+    fn find_replaced_builtins(&self) -> Result<ReplacedBuiltins> {
+        let connection = find_open_file(self.name_address)?.1;
+        let has_like_pragma = connection.has_like_pragma.load(Ordering::Relaxed);
+        ReplacedBuiltins::find_for_write(self.connection, has_like_pragma)
     }
 
     /// Runs `write` once no other connection has a write transaction open.
@@ -106,10 +112,13 @@ impl Call {
         &self,
         write: impl FnOnce(&Replica, &Script, &WriteOptions) -> Result<WriteResult>,
     ) -> Result<Json> {
-        let (script, options) = (self.parse_script_argument()?, self.parse_write_options()?);
+        let (mut script, options) = (self.parse_script_argument()?, self.parse_write_options()?);
         let connection = find_open_file(self.name_address)?.1;
         self.run_locked(|replica| {
             self.check_script(replica, &script, true)?;
+            let builtins = self.find_replaced_builtins()?;
+            builtins.check_write(replica, &script, options.mode == Some(WriteMode::Strict))?;
+            script.replaced_builtins = builtins.format_names();
             replica.request_sync_with_all_writes();
             let result = write(replica, &script, &options);
             // The insert of a write that stays queued may yet commit.
@@ -182,6 +191,7 @@ fn queue_script(call: &Call) -> Result<Json> {
 fn query_script(call: &Call) -> Result<Json> {
     let (replica, script) = (call.configure_replica()?, call.parse_script_argument()?);
     call.check_script(&replica, &script, false)?;
+    ReplacedBuiltins::check_query(call.connection, &replica, &script)?;
     let connection = find_open_file(call.name_address)?.1;
     script.statements.iter().for_each(|it| connection.row_log.lock().add_script_query(&it.sql));
     Ok(json::convert_query_result(&replica.query_script(&script, Default::default())?))
@@ -217,6 +227,9 @@ fn resolve_conflict(call: &Call) -> Result<Json> {
     // The token was listed without the connection's settings and counters.
     let replica = &call.find_shared()?.replica;
     let renumbered = call.run_locked(|_| {
+        if resolution != Resolution::KeepTheirs {
+            call.find_replaced_builtins()?.check_outbox(replica)?;
+        }
         let keeps_mine = match &resolution {
             Resolution::PerRow(choices) => choices.iter().all(|it| *it == Resolution::KeepMine),
             resolution => *resolution == Resolution::KeepMine,
@@ -239,6 +252,7 @@ fn retry_write(call: &Call) -> Result<Json> {
     let retry = if is_forced { Replica::force_write } else { Replica::retry_write };
     let shared = call.find_shared()?;
     call.run_locked(|replica| {
+        call.find_replaced_builtins()?.check_outbox(&shared.replica)?;
         if is_forced
             && replica.find_write(id).is_some_and(|write| write.state == WriteState::Refused)
             && let Some(renumbered) = renumber_rows(&shared.replica, id, true)?

@@ -4,6 +4,7 @@
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
 //! retried and forced. `journal/decisions/extension-row-changes.md` has the alternatives.
 
+mod builtins;
 mod causes;
 mod children;
 mod collations;
@@ -39,6 +40,7 @@ use lazypage_core::script::{Derivation, KeyList, Settings};
 use lazypage_core::{PageSet, Result, bail};
 use lazypage_sqlite_format::diff::{Comparison, Record, TransactionPages, TreeChanges};
 
+pub use self::builtins::ReplacedBuiltins;
 use self::causes::{TriggerWrites, find_causes};
 pub use self::collations::ReplacedCollations;
 use self::deltas::{add_default_values, read_unchanged_rows};

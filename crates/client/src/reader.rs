@@ -184,8 +184,8 @@ impl PageReader {
             self.planner.start_lookahead(state, upcoming, prelude_count, start_call)
         });
         let Some(mut fetch) = fetch? else { return Ok(()) };
-        let frames = std::iter::from_fn(|| engine.receive_pages(&mut fetch, retry).transpose());
-        let result = frames.map(|pages| pages.map(drop)).collect();
+        let mut frames = std::iter::from_fn(|| engine.receive_pages(&mut fetch, retry).transpose());
+        let result = frames.try_for_each(|pages| pages.map(drop));
         self.planner.finish_lookahead(fetch);
         result
     }

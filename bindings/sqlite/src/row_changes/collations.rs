@@ -98,17 +98,19 @@ impl ReplacedCollations {
         Ok(Self(names))
     }
 
-    /// Fails if `script` uses a collation that `connection` has replaced. Without a replacement it needs
-    /// no page of `replica`, and for a write no view.
-    pub fn check_script(
+    /// Checks every built-in collation. That needs no page of the replica.
+    pub(super) fn find_all(connection: HostConnection) -> Result<Self> {
+        Self::compare_samples(connection, |_| true)
+    }
+
+    /// Checks those that the query `script` can use. That needs no page of `replica`.
+    pub(super) fn find_for_query(
         connection: HostConnection,
         replica: &Replica,
         script: &Script,
-        is_write: bool,
-    ) -> Result<()> {
-        let Script { statements, parameters, settings, .. } = script;
+    ) -> Result<Self> {
         let mut uses = None;
-        if !is_write && !statements.iter().any(|it| has_keyword(&it.sql, &["collate"])) {
+        if !script.statements.iter().any(|it| has_keyword(&it.sql, &["collate"])) {
             let mut local_settings = replica.get_settings().clone();
             local_settings.set_local_only(true);
             // Without the schema, each collation may be used.
@@ -116,8 +118,16 @@ impl ReplacedCollations {
         }
         let may_be_used =
             |index: usize| uses.as_ref().is_none_or(|rows| rows[index][0] == Value::Integer(1));
-        let collations = Self::compare_samples(connection, may_be_used)?;
-        collations.check_programs(replica, statements.iter(), parameters, *settings)
+        Self::compare_samples(connection, may_be_used)
+    }
+
+    pub(super) fn get_names(&self) -> &[&'static str] {
+        &self.0
+    }
+
+    /// Fails if the operand P4 of an instruction names one.
+    pub(super) fn check_operand(&self, operand: &str) -> Result<()> {
+        list_collations(operand).into_iter().try_for_each(|name| self.check_name(name))
     }
 
     fn check_name(&self, name: &str) -> Result<()> {
@@ -134,38 +144,12 @@ impl ReplacedCollations {
         statements: impl Iterator<Item = &'a Statement> + Clone,
         settings: Settings,
     ) -> Result<()> {
-        self.check_programs(replica, statements, &[], settings)
-    }
-
-    /// Like [`Self::check_statements`], for a script with `script_parameters`.
-    fn check_programs<'a>(
-        &self,
-        replica: &Replica,
-        statements: impl Iterator<Item = &'a Statement> + Clone,
-        script_parameters: &[(String, Value)],
-        settings: Settings,
-    ) -> Result<()> {
         if self.0.is_empty() {
             return Ok(());
         }
-        let names = statements.clone().flat_map(|statement| &statement.bind);
-        let mut parameters = script_parameters.to_vec();
-        parameters.extend(names.map(|name| (name.clone(), Value::Null)));
-        let mut known_texts = BTreeSet::new();
-        for statement in statements.filter(|it| known_texts.insert(&it.sql)) {
-            let explanation = Statement {
-                parameters: statement.parameters.clone(),
-                named_parameters: statement.named_parameters.clone(),
-                ..Statement::new(format!("EXPLAIN {}", statement.sql))
-            };
-            let (statements, parameters) = (vec![explanation], parameters.clone());
-            let script = Script { statements, parameters, settings, ..Script::default() };
-            for instruction in replica.query_catalog_script(&script)? {
-                let Some(Value::Text(operand)) = instruction.get(5) else { continue };
-                list_collations(operand).into_iter().try_for_each(|name| self.check_name(name))?;
-            }
-        }
-        Ok(())
+        explain_statements(replica, statements, &[], settings).try_for_each(|operands| {
+            operands?.iter().try_for_each(|operand| self.check_operand(operand))
+        })
     }
 
     /// Fails if the index or WITHOUT ROWID table `name` is ordered by one.
@@ -178,6 +162,34 @@ impl ReplacedCollations {
             if let Value::Text(name) = it { self.check_name(name) } else { Ok(()) }
         })
     }
+}
+
+/// Iterates over the distinct `statements` of a script with `script_parameters`. Each item has the
+/// operands P4 of a program and its triggers, on the schema from before that script.
+pub(super) fn explain_statements<'a>(
+    replica: &Replica,
+    statements: impl Iterator<Item = &'a Statement> + Clone,
+    script_parameters: &[(String, Value)],
+    settings: Settings,
+) -> impl Iterator<Item = Result<Vec<String>>> {
+    let names = statements.clone().flat_map(|statement| &statement.bind);
+    let mut parameters = script_parameters.to_vec();
+    parameters.extend(names.map(|name| (name.clone(), Value::Null)));
+    let mut known_texts = BTreeSet::new();
+    statements.filter(move |it| known_texts.insert(&it.sql)).map(move |statement| {
+        let explanation = Statement {
+            parameters: statement.parameters.clone(),
+            named_parameters: statement.named_parameters.clone(),
+            ..Statement::new(format!("EXPLAIN {}", statement.sql))
+        };
+        let (statements, parameters) = (vec![explanation], parameters.clone());
+        let script = Script { statements, parameters, settings, ..Script::default() };
+        let find_operand = |instruction: Vec<Value>| match instruction.into_iter().nth(5) {
+            Some(Value::Text(operand)) => Some(operand),
+            _ => None,
+        };
+        Ok(replica.query_catalog_script(&script)?.into_iter().filter_map(find_operand).collect())
+    })
 }
 
 /// Returns the collations in the operand P4 of an instruction. EXPLAIN shows one collation as

@@ -70,7 +70,7 @@ impl Overrides {
         self.list_functions().map_or(true, |functions| functions.iter().any(is_called))
     }
 
-    fn list_names(&self) -> Result<Vec<String>> {
+    pub(super) fn list_names(&self) -> Result<Vec<String>> {
         let functions = self.list_functions()?;
         let iterate_names = |is_builtin: &'static str| {
             functions.iter().filter(move |[_, flag, ..]| flag == is_builtin).map(|[name, ..]| name)

@@ -21,7 +21,8 @@ def run_transaction(callback: Callable[[], _Result], using: str = DEFAULT_DB_ALI
 
     def run_attempt(_connection: object) -> _Result:
         objects.remove_assigned_keys()
-        return run_atomically()
+        result: _Result = run_atomically()
+        return result
 
     token = current_attempts.set((*current_attempts.get(), objects))
     try:
