@@ -63,6 +63,9 @@ No single part had caused it.
 Together, the kept changes save about 45,000 bytes. Their effect on speed was not measured. The order helps gzip's 32 KiB window, and
 probably helps Brotli less. Not tried: leaving out the servers' shared catalogs, and the JSON decoder of `Call` (43 KB before compression).
 
+Before 0.5.0, the module reached 1,650,683 bytes. Skipping `merge-similar-functions`, `code-folding` and `local-cse`, with an inlining limit of 40, gave 1,643,721 and is kept.
+Also skipping `code-pushing` gave 1,646,247, or 1,640,502 with `--flatten --rereloop`. The effect on speed was not measured.
+
 ## Tabs
 One OPFS handle per file means one owner.
 
