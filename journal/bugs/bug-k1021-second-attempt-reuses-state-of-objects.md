@@ -9,11 +9,14 @@ SQLAlchemy's rollback expired the edit of a detached object, so the second attem
 
 **Cause.** A rollback does not restore objects, and only a new `Session` or `atomic` separated the attempts.
 
-**Fix.** Django's inserted objects lose their assigned keys before the next attempt, as do the foreign keys of saved objects that hold them. SQLAlchemy's call raises the conflict
+**Fix.** Django's saved and deleted objects get their earlier keys and `_state.adding` back before the next attempt, and foreign keys to new objects are cleared. SQLAlchemy's call raises the conflict
 if an attempt has not repeated such an edit.
 
 **Rejected.** Restoring SQLAlchemy's values. A reloaded version column would no longer be checked, and a restored collection would remove other devices' members.
 
-**Limit.** A key that the function copies elsewhere, as to `reply.ticket_id` only if that is unset, is an effect of its own.
+**Review.** An independent test found two faults in the first version. It compared SQLAlchemy's edits by object, and so refused a function that builds its own detached object.
+It also restored only inserted objects without a key, so a formset skipped its deletion in the second attempt.
 
-**Test.** `python/second_attempt_reuses_state_of_objects`.
+**Limits.** Any other attribute that the function or `save` changes is an effect of its own. A child that was attached to a detached parent before the call makes SQLAlchemy's conflict final too.
+
+**Tests.** `python/second_attempt_reuses_state_of_objects`, `python/second_attempt_repeats_edit_of_detached_object` and `python/second_attempt_omits_deletion`.

@@ -8,6 +8,7 @@ Status: fixed
 
 **Cause.** Such a COMMIT runs queries to derive its row changes. Those counted as reads before the check ran.
 
-**Fix.** A transaction on raw pages is checked against what the application had seen when it began.
+**Fix.** A transaction on raw pages is checked against what the application had seen when it began, unless the application has run a query in it.
+The first version lacked that exception, and an independent test showed that it refused BEGIN, SELECT, UPDATE and COMMIT once.
 
-**Test.** `extension/commit_counts_its_own_queries_as_reads`.
+**Tests.** `extension/commit_counts_its_own_queries_as_reads` and `extension/query_in_transaction_is_no_read`.

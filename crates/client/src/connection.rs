@@ -121,6 +121,8 @@ struct Transaction {
     /// The number of `savepoints` that precede the first write that was not rolled back.
     first_write_depth: Option<usize>,
     reads: ReadSet,
+    /// The latest distinct reads that have failed with `SqlError`, and so have no token.
+    failed_reads: Vec<Statement>,
     /// The replica's data version before the first of `reads`.
     first_data_version: Option<u128>,
     /// The view of the reads in `Phase::Idle`, if the options ask for one snapshot.

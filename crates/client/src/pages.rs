@@ -138,6 +138,11 @@ impl PageTransaction {
         self.are_reads_internal = is_internal;
     }
 
+    /// States that the application has run a query in this transaction, and so has seen its snapshot.
+    pub fn mark_snapshot_seen(&mut self) {
+        self.seen_move_count = self.seen_move_count.map(|_| self.reader.view.foreign_move_count);
+    }
+
     /// Reads one page, fetching it if needed. Sequential reads fetch ahead.
     pub fn read_page(&mut self, index: PageIndex) -> Result<Vec<u8>> {
         let mut page = vec![0; self.get_page_size()];

@@ -45,7 +45,7 @@ def run_transaction(engine: Engine, callback: Callable[[orm.Session], _Result]) 
             def record_edits(_session: orm.Session, instance: object) -> None:
                 state: Any = inspect(instance)
                 if state.has_identity:
-                    new_edits = [(state, name) for name in state.committed_state]
+                    new_edits = [(state.key, name) for name in state.committed_state]
                     edits.update(new_edits)
                     all_edits.update(new_edits)
 

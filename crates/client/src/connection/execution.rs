@@ -3,7 +3,7 @@
 use lazypage_core::{
     Access, ErrorKind, Result, bail,
     script::{
-        Rows, Script, Statement,
+        Conflict, ConflictKind, Rows, Script, Statement,
         tokens::{Token, tokenize},
     },
 };
@@ -14,6 +14,7 @@ use crate::{ReadOptions, WriteMode, sql::DEFER_FOREIGN_KEYS};
 
 const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
 const FOREIGN_KEYS_QUERY: &str = "PRAGMA foreign_keys";
+const MAX_FAILED_READ_COUNT: usize = 64;
 
 impl Connection {
     pub(super) fn run_pragma(
@@ -98,8 +99,23 @@ impl Connection {
             ),
             _ => {}
         }
-        let script = build_script([statement]);
-        self.sync_before_read(Some(&script))?;
+        let mut script = build_script([statement]);
+        let result = self.read_before_writes(&script);
+        let (is_autocommit, failed_reads) =
+            (self.is_autocommit(), &mut self.transaction.failed_reads);
+        let has_failed = result.as_ref().is_err_and(|error| error.kind == ErrorKind::SqlError);
+        if has_failed || (result.is_ok() && !self.options.keeps_repeated_reads) {
+            failed_reads.retain(|other| *other != script.statements[0]);
+        }
+        if has_failed && !is_autocommit {
+            failed_reads.drain(..failed_reads.len().saturating_sub(MAX_FAILED_READ_COUNT - 1));
+            failed_reads.append(&mut script.statements);
+        }
+        result
+    }
+
+    fn read_before_writes(&mut self, script: &Script) -> Result<Rows> {
+        self.sync_before_read(Some(script))?;
         if !self.is_autocommit() {
             self.transaction
                 .first_data_version
@@ -118,7 +134,7 @@ impl Connection {
                 let reading = self.replica.begin_read(ReadOptions::default())?;
                 self.transaction.phase = Phase::Reading(Box::new(reading));
             } else {
-                self.transaction.held_view = Some(self.replica.open_transaction_view(&script)?);
+                self.transaction.held_view = Some(self.replica.open_transaction_view(script)?);
             }
         }
         if let Phase::Reading(reading) = &mut self.transaction.phase {
@@ -129,14 +145,14 @@ impl Connection {
             return result;
         }
         let result = match &self.transaction.held_view {
-            Some(view) => self.replica.query_view(&script, view)?,
-            None => self.replica.query_script(&script, ReadOptions::default())?,
+            Some(view) => self.replica.query_view(script, view)?,
+            None => self.replica.query_script(script, ReadOptions::default())?,
         };
         if self.is_autocommit() {
             self.rollback();
         } else {
             let keeps_earlier = self.options.keeps_repeated_reads;
-            self.transaction.reads.add_read(&script, result.read_token, keeps_earlier);
+            self.transaction.reads.add_read(script, result.read_token, keeps_earlier);
         }
         Ok(result.rows)
     }
@@ -233,7 +249,28 @@ impl Connection {
             savepoints.map(|name| format!("SAVEPOINT \"{}\"", name.replace('"', "\"\"")));
         let pragma = self.transaction.deferral_pragma.clone();
         let statements: Vec<_> = savepoints.map(Statement::new).chain(pragma).collect();
+        self.repeat_failed_reads(data_version)?;
         statements.into_iter().try_for_each(|statement| self.forward_statement(statement).map(drop))
+    }
+
+    /// Makes the failures of the earlier reads part of the write transaction, whose view has
+    /// `data_version`. Fails with `Conflict` if a commit has made one of them succeed.
+    fn repeat_failed_reads(&mut self, data_version: u128) -> Result<()> {
+        let has_moved = self.transaction.first_data_version != Some(data_version);
+        let Phase::Writing(writing) = &mut self.transaction.phase else { return Ok(()) };
+        for statement in &self.transaction.failed_reads {
+            let error = match writing.run_statement(statement, &[]) {
+                Ok(_) if has_moved => {
+                    let (kind, sql) = (ConflictKind::ReadTokenChanged, statement.sql.clone());
+                    Conflict { kind, sql, ..Conflict::default() }.into()
+                }
+                Err(error) if error.kind.is_transient() || !writing.is_open() => error,
+                _ => continue,
+            };
+            self.transaction.phase = Phase::Failed;
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Returns whether a transaction that begins with `statement` needs a reservation. Without one, a

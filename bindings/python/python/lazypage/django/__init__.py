@@ -20,7 +20,7 @@ def run_transaction(callback: Callable[[], _Result], using: str = DEFAULT_DB_ALI
     objects = AttemptObjects(using)
 
     def run_attempt(_connection: object) -> _Result:
-        objects.remove_assigned_keys()
+        objects.restore_keys()
         result: _Result = run_atomically()
         return result
 

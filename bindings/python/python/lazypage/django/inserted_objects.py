@@ -1,44 +1,47 @@
 """Undoes what a refused attempt of `run_transaction` has done to model instances.
 
 Another device's row can take the key of a refused INSERT. An instance that kept it would update
-that row in the next attempt, or refer to it.
+that row in the next attempt, or refer to it. A deleted instance has lost its key.
 """
 
+import itertools
 from collections.abc import Iterable
 from contextvars import ContextVar
 from typing import Any
 
+from django.db.models.deletion import Collector
 from django.db.models.signals import pre_save
 
 
 class AttemptObjects:
-    """The instances that one attempt has saved to the database `alias`."""
+    """The instances that one attempt has saved to the database `alias`, or deleted from it."""
 
     def __init__(self, alias: str) -> None:
         self.alias = alias
-        self._keyless_instances: list[Any] = []
-        self._saved_instances: list[Any] = []
+        # By `id`: each instance, with its earlier key columns and `_state.adding`.
+        self._states: dict[int, tuple[Any, dict[str, object], bool]] = {}
 
     def add_instances(self, instances: Iterable[Any]) -> None:
-        """Call it before `instances` get their keys from the database."""
+        """Call it before the keys of `instances` change."""
         for instance in instances:
-            self._saved_instances.append(instance)
-            if instance.pk is None:
-                self._keyless_instances.append(instance)
+            if id(instance) not in self._states:
+                models = (instance, *instance._meta.get_parent_list())
+                names = [model._meta.pk.attname for model in models]
+                keys = {name: vars(instance)[name] for name in names if name in vars(instance)}
+                self._states[id(instance)] = (instance, keys, instance._state.adding)
 
-    def remove_assigned_keys(self) -> None:
-        """Makes the inserted instances new again. `save` fills in the foreign keys to them."""
-        inserted_ids = {id(instance) for instance in self._keyless_instances}
-        for instance in self._saved_instances:
+    def restore_keys(self) -> None:
+        """Restores the instances. `save` fills in the foreign keys to the new ones again."""
+        for instance, keys, is_adding in self._states.values():
+            vars(instance).update(keys)
+            instance._state.adding = is_adding
+        for instance, _, _ in self._states.values():
             for field in instance._meta.concrete_fields:
-                if field.is_relation and id(field.get_cached_value(instance, None)) in inserted_ids:
+                related = field.get_cached_value(instance, None) if field.is_relation else None
+                if id(related) in self._states and getattr(related, "pk", None) is None:
                     # An assignment would also remove the related instance.
-                    instance.__dict__[field.attname] = None
-        for instance in self._keyless_instances:
-            for model in (instance, *instance._meta.get_parent_list()):
-                instance.__dict__[model._meta.pk.attname] = None
-            instance._state.adding = True
-        self._keyless_instances, self._saved_instances = [], []
+                    vars(instance)[field.attname] = None
+        self._states.clear()
 
 
 current_attempts: ContextVar[tuple[AttemptObjects, ...]] = ContextVar("attempts", default=())
@@ -55,4 +58,15 @@ def _record_saved_instance(instance: Any, using: str, **_arguments: object) -> N
     record_instances([instance], using)
 
 
+_delete_instances = Collector.delete
+
+
+def _record_and_delete_instances(collector: Any) -> Any:
+    if current_attempts.get():
+        record_instances([*itertools.chain(*collector.data.values())], collector.using)
+    return _delete_instances(collector)
+
+
 pre_save.connect(_record_saved_instance)
+# A receiver of `pre_delete` would make every deletion load its rows.
+Collector.delete = _record_and_delete_instances
