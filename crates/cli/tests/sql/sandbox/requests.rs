@@ -1,6 +1,6 @@
 //! Sends requests without a replica, which would first run each script itself.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, executor::block_on};
 use lazypage_client::{Error, TransactionId, parse_script};
@@ -21,7 +21,9 @@ pub struct Connection {
 
 /// Returns an exchange with one `script` write.
 pub fn create_write(sql: &str) -> Operation {
-    let script = parse_script(sql, &[]);
+    let mut script = parse_script(sql, &[]);
+    // An undated write from before the import of its volume is `unknown`.
+    script.time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let write = Write {
         reference: WriteRef { id: TransactionId(rand::random()), ..WriteRef::default() },
         digest: script.compute_digest(),
