@@ -1,13 +1,11 @@
 # K701: a `strict` write accepts a read token of 0.4.0 from a lost commit
 
-Status: fixed
+Status: open
 
 **Found by** the author of the fix of K582, as its remainder.
 
-**How it showed.** After a restore, a `strict` edit with such a token committed on another row that had the same rowid and values.
+**How it shows.** After a restore, a `strict` edit with such a token commits on another row that has the same rowid and values.
 
-**Cause.** The time of a token without a volume id selected its history. Pages carry no such time, so their token counted as current.
+**Cause.** The time of a token without a volume id selects its history. Pages carry no such time, so their token counts as current.
 
-**Fix.** No time is used: see [K750](bug-k750-earlier-offline-token-changes-other-row.md), which also has the cost.
-
-**Cases.** `recovery/k750_earlier_offline_token_changes_other_row` writes with a device of 0.4.0, and `recovery/read_token_continues_in_shared_history` with a current one.
+[K750](bug-k750-earlier-offline-token-changes-other-row.md) has the fix that was undone. Its case shows this bug with `--mode=strict`, in which its control fails too.

@@ -74,7 +74,9 @@ def has_superseding_write(retry: Event, events: Mapping[str, list[Event]]) -> bo
         later_cells = list_assigned_cells(later)
         if match := SUPERSEDED_RESOLUTION_PATTERN.search(retry["message"]):
             # A queued write whose pages cannot be fetched assigns its column in every row.
-            return any(cell[:2] == ("job", match[1]) for cell in later_cells)
+            # A VACUUM is stored as raw pages, which count as assigning every column.
+            is_vacuum = any(statement["sql"] == "VACUUM" for statement in later["statements"])
+            return is_vacuum or any(cell[:2] == ("job", match[1]) for cell in later_cells)
         # A write whose accesses the replica does not know counts as assigning every cell of a
         # `script` write. The history does not show which writes those are.
         return can_be_script(refused, calls) or bool(list_assigned_cells(refused) & later_cells)

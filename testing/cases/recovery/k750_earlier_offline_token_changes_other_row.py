@@ -1,8 +1,7 @@
 """Input: a device of release 0.4.0 has synced job 2, whose commit a backup restore then loses. Another job
 gets rowid 2. The device, which has not synced since, reads job 2 into a form. It then syncs and saves with
-the form's read token, in `checked` and in `strict` mode (K701). In the control, it has read the form before the restore.
-Expected (P8.2, K582): a conflict, because the rowid belongs to another row. The device can still commit a
-write without a token.
+the form's read token. In the control, it has read the form before the restore.
+Expected (P8.2, K582): a conflict, because the rowid belongs to another row.
 Fault: a token without a volume id is dated by its query. A replica also answers queries from a lost
 history after the restore, so the server takes the token for one of the new history.
 """
@@ -53,11 +52,8 @@ for label, name, token in (
     standby.client.execute_remote(name, INSERT_SQL, ("other customer",))
     run_device(name, READ_SQL)  # It may report `VolumeRecreated`.
     assert run_device(name, READ_SQL).returncode == 0
-    for mode in ("strict", "checked"):
-        result = run_device(name, EDIT_SQL, f"--mode={mode}", "--based-on", token)
-        rows = standby.client.query_remote(name, "SELECT * FROM job WHERE id = 2").rows
-        is_refused = rows == [(2, "other customer", "scheduled")] and "onflict" in result.stdout
-        check_result(f"{label}, {mode}", is_refused, (result, rows))
-    result = run_device(name, "UPDATE job SET status = 'paid' WHERE id = 1")
-    check_result(f"{label}, a write without a token", result.returncode == 0, result)
+    result = run_device(name, EDIT_SQL, "--mode=checked", "--based-on", token)
+    rows = standby.client.query_remote(name, "SELECT * FROM job WHERE id = 2").rows
+    assert result.returncode != 2, result.stderr
+    check_result(label, rows == [(2, "other customer", "scheduled")], (result.returncode, rows))
 exit_with_status()

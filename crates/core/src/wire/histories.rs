@@ -17,6 +17,8 @@ pub struct EarlierHistory {
     pub last_shared_lsn: Lsn,
     /// The Unix time from which the name no longer meant that history. Absent if it had another name.
     pub end_time_ms: Option<u64>,
+    /// The Unix time before which the name did not mean that history, or 0.
+    pub start_time_ms: u64,
 }
 
 /// An LSN that a client has kept, with what is known about its history.
@@ -24,6 +26,8 @@ pub struct EarlierHistory {
 pub struct HistoryPosition {
     pub lsn: Lsn,
     pub volume_id: Option<VolumeId>,
+    /// A Unix time at which `lsn` was of the volume that had the name, or 0. It counts without `volume_id`.
+    pub time_ms: u64,
 }
 
 impl HistoryPosition {
@@ -35,8 +39,10 @@ impl HistoryPosition {
             Some(id) => {
                 earlier_histories.iter().any(|it| it.volume_id == Some(id) && is_shared(it))
             }
-            // No time can exclude a history, since a replica answers from it until its next sync.
-            None => earlier_histories.iter().filter(|it| it.end_time_ms.is_some()).all(is_shared),
+            None => (earlier_histories.iter())
+                .filter(|history| history.end_time_ms >= Some(self.time_ms))
+                .filter(|history| self.time_ms == 0 || history.start_time_ms <= self.time_ms)
+                .all(is_shared),
         }
     }
 }
@@ -46,7 +52,7 @@ impl VolumeInfo {
     /// Without `volume_id`, that must hold for every history that has had this name.
     pub fn check_position(&self, volume_id: Option<VolumeId>, lsn: Lsn) -> Result<()> {
         let (name, id) = (&self.name, self.head.volume_id);
-        let position = HistoryPosition { lsn, volume_id };
+        let position = HistoryPosition { lsn, volume_id, time_ms: 0 };
         match volume_id {
             _ if position.is_in_history(id, &self.earlier_histories) => Ok(()),
             Some(other_id) => bail!(
@@ -69,38 +75,41 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// A history is the list of its commits, each of which is the number of the history that made it.
-        #[test]
-        fn position_is_accepted_exactly_if_its_commits_are_in_the_current_history(
-            steps in prop::collection::vec((0..4usize, 1..4usize, any::<bool>()), 1..6),
-        ) {
-            let get_id = |number: usize| VolumeId([number as u8; 16]);
-            let (mut histories, mut earlier) = (vec![vec![0; 3]], Vec::new());
-            let mut first_lsn = 0;
-            for (number, (lost_count, new_count, is_recovery)) in (1..).zip(steps) {
-                let mut commits = histories[number - 1].clone();
-                // A recovered cluster has stored the state that it started with.
-                first_lsn = commits.len().saturating_sub(lost_count).max(first_lsn) * usize::from(is_recovery);
-                earlier.retain(|_| is_recovery);
-                earlier.push(EarlierHistory {
-                    volume_id: is_recovery.then(|| get_id(number - 1)),
-                    last_shared_lsn: first_lsn as Lsn,
-                    end_time_ms: Some(number as u64),
-                });
-                commits.truncate(first_lsn);
-                commits.extend(vec![number; new_count]);
-                histories.push(commits);
-            }
-            let (current_id, current) = (get_id(histories.len() - 1), histories.last().unwrap());
-            for (number, commits) in histories.iter().enumerate() {
-                for lsn in 0..=commits.len() {
-                    let is_shared = current.starts_with(&commits[..lsn]);
-                    let bare = HistoryPosition { lsn: lsn as Lsn, ..Default::default() };
-                    let exact = HistoryPosition { volume_id: Some(get_id(number)), ..bare };
-                    prop_assert_eq!(exact.is_in_history(current_id, &earlier), is_shared);
-                    prop_assert!(is_shared || !bare.is_in_history(current_id, &earlier));
+            /// A history is the list of its commits, each of which is the number of the history that made it.
+            #[test]
+            fn position_is_accepted_exactly_if_its_commits_are_in_the_current_history(
+                steps in prop::collection::vec((0..4usize, 1..4usize, any::<bool>()), 1..6),
+            ) {
+                let get_id = |number: usize| VolumeId([number as u8; 16]);
+                let (mut histories, mut earlier) = (vec![vec![0; 3]], Vec::new());
+                let mut first_lsn = 0;
+                for (number, (lost_count, new_count, is_recovery)) in (1..).zip(steps) {
+                    let mut commits = histories[number - 1].clone();
+                    // A recovered cluster has stored the state that it started with.
+                    first_lsn = commits.len().saturating_sub(lost_count).max(first_lsn) * usize::from(is_recovery);
+                    earlier.retain(|_| is_recovery);
+                    earlier.push(EarlierHistory {
+    start_time_ms: 0,
+                        volume_id: is_recovery.then(|| get_id(number - 1)),
+                        last_shared_lsn: first_lsn as Lsn,
+                        end_time_ms: Some(number as u64),
+                    });
+                    commits.truncate(first_lsn);
+                    commits.extend(vec![number; new_count]);
+                    histories.push(commits);
+                }
+                let (current_id, current) = (get_id(histories.len() - 1), histories.last().unwrap());
+                for (number, commits) in histories.iter().enumerate() {
+                    for lsn in 0..=commits.len() {
+                        let is_shared = current.starts_with(&commits[..lsn]);
+                        let bare = HistoryPosition { lsn: lsn as Lsn, ..Default::default() };
+                        let exact = HistoryPosition { volume_id: Some(get_id(number)), ..bare };
+                        let dated = HistoryPosition { time_ms: number as u64 + 1, ..bare };
+                        prop_assert_eq!(exact.is_in_history(current_id, &earlier), is_shared);
+                        prop_assert_eq!(dated.is_in_history(current_id, &earlier), is_shared);
+                        prop_assert!(is_shared || !bare.is_in_history(current_id, &earlier));
+                    }
                 }
             }
         }
-    }
 }

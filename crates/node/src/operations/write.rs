@@ -321,7 +321,8 @@ impl<'a> Writer<'a> {
         let mut bases = Vec::new();
         for (index, basis) in &commit.token_bases {
             basis.check_size()?;
-            bases.push(TokenBasis { query_index: *index, basis });
+            // Pages have no time of their queries, so a basis without a volume id counts as current.
+            bases.push(TokenBasis { query_index: *index, basis, time_ms: u64::MAX });
         }
         match find_token_conflict(&self.sequencer, bases).await? {
             Some(conflict) => {

@@ -163,6 +163,8 @@ fn name_replaced_rows(named: &mut Vec<ReplacedRows>, tables: &BTreeMap<String, F
 pub struct TokenBasis<'a> {
     pub query_index: u32,
     pub basis: &'a RowBasis,
+    /// The Unix time of the query. It tells the history of a basis without a volume id.
+    pub time_ms: u64,
 }
 
 impl TokenBasis<'_> {
@@ -172,7 +174,8 @@ impl TokenBasis<'_> {
             (sequencer.get_head().snapshot.volume_id, self.basis.volume_id);
         match self.basis.find_last_lsn().filter(|_| volume_id != Some(current_id)) {
             Some(lsn) => {
-                sequencer.shard.includes_position(current_id, HistoryPosition { lsn, volume_id })
+                let position = HistoryPosition { lsn, volume_id, time_ms: self.time_ms };
+                sequencer.shard.includes_position(current_id, position)
             }
             None => Ok(true),
         }
@@ -210,7 +213,7 @@ pub async fn find_token_conflict(
 ) -> Result<Option<Conflict>> {
     let keys = &KeyLookup::new(sequencer);
     for token_basis in bases {
-        let TokenBasis { query_index: statement_index, basis } = token_basis;
+        let TokenBasis { query_index: statement_index, basis, .. } = token_basis;
         let mut view = create_view(basis, &WriteView::default(), Vec::new());
         view.is_of_token = true;
         let mut tables = if !token_basis.is_in_history(sequencer)? {
@@ -255,7 +258,11 @@ impl RowCheck {
         (0..)
             .zip(queries)
             .filter_map(|(query_index, query)| {
-                Some(TokenBasis { query_index, basis: query.basis.as_deref()? })
+                Some(TokenBasis {
+                    query_index,
+                    basis: query.basis.as_deref()?,
+                    time_ms: query.time_ms,
+                })
             })
             .collect()
     }

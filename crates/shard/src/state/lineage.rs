@@ -48,9 +48,10 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Records that another volume may have had the name in `start_ms..end_ms`.
     pub fn add_namesake(&mut self, start_ms: u64, end_ms: u64, exempt_device: Option<&str>) {
-        self.earlier_histories.retain(|it| it.volume_id.is_some());
+        let namesakes = self.earlier_histories.extract_if(.., |it| it.volume_id.is_none());
+        let start_time_ms = namesakes.map(|it| it.start_time_ms).fold(start_ms, u64::min);
         let (end_time_ms, unrelated) = (Some(end_ms), EarlierHistory::default());
-        self.earlier_histories.push(EarlierHistory { end_time_ms, ..unrelated });
+        self.earlier_histories.push(EarlierHistory { start_time_ms, end_time_ms, ..unrelated });
         self.add_refused_period(start_ms, end_ms, exempt_device);
     }
 
@@ -163,6 +164,7 @@ impl Volume {
         open_periods.for_each(|period| period.end_ms = time_ms);
         let head = self.head.snapshot;
         self.lineage.earlier_histories.push(EarlierHistory {
+            start_time_ms: 0,
             volume_id: Some(head.volume_id),
             last_shared_lsn: head.id.lsn,
             end_time_ms: Some(time_ms),

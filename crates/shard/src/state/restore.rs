@@ -26,6 +26,7 @@ impl Predecessor {
             volume_id: Some(self.id),
             last_shared_lsn: self.last_lsn,
             end_time_ms: Some(0),
+            start_time_ms: 0,
         }
     }
 }
