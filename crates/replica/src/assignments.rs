@@ -11,6 +11,7 @@ mod copies;
 mod expressions;
 mod inputs;
 mod triggers;
+mod unchanged_cells;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,8 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 pub use triggers::{TriggerAssignments, TriggerValue};
+pub use unchanged_cells::compute_unchanged_cell_hash;
+use unchanged_cells::{is_named_column, list_triggered_updates};
 
 use crate::{OutboxEntry, ReplicaState, WriteMode, find_native_rowid, ledger::Change};
 
@@ -176,7 +179,8 @@ impl WriteOrder {
 /// What some writes have assigned, each item with the order of the last write that has.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Assignments {
-    /// By [`ScriptDependences::find_assignment_hash`], each with the hash of its new value.
+    /// By [`ScriptDependences::find_assignment_hash`] or [`compute_unchanged_cell_hash`], each with the hash
+    /// of its new value.
     cells: BTreeMap<u64, (WriteOrder, u64)>,
     /// The columns of `cells`.
     columns: BTreeMap<TableAccess, WriteOrder>,
@@ -207,6 +211,7 @@ impl Assignments {
         // The run of a `script` write on the server can change less than its run on the device.
         let effects = entry.get_committed_effects().filter(|_| entry.mode == WriteMode::Script);
         let mut dependences = ScriptDependences::new(script);
+        let triggered_ordinals = list_triggered_updates(script);
         for change in script.write_set.iterate_changes().filter(|it| has_shared_key(script, it)) {
             let table = hash_name(&change.table);
             if effects.is_some_and(|effects| effects.tables.iter().all(|it| it.table != table)) {
@@ -217,11 +222,19 @@ impl Assignments {
                 Value::Null,
                 Value::Null,
             ));
-            for cell @ (name, _, value) in iterate_assigned_cells(change).chain(&existence) {
-                let Some(hash) = dependences.find_assignment_hash(change, cell, &entry.accesses)
-                else {
-                    continue;
-                };
+            let assigned_cells =
+                iterate_assigned_cells(change).chain(&existence).filter_map(|cell| {
+                    Some((cell, dependences.find_assignment_hash(change, cell, &entry.accesses)?))
+                });
+            let is_triggered = triggered_ordinals.contains(&change.ordinal);
+            let unchanged_cells = change.columns.iter().filter_map(|cell @ (name, old, new)| {
+                (is_triggered
+                    && old == new
+                    && is_named_column(&entry.accesses, &change.table, name))
+                .then(|| compute_cell_hash(&change.table, &change.key, name))
+                .map(|hash| (cell, compute_unchanged_cell_hash(hash)))
+            });
+            for ((name, _, value), hash) in assigned_cells.chain(unchanged_cells) {
                 self.add_cell(hash, (order, hash_encoding(&value.to_abbreviated())));
                 let column = (table, TablePart::Column(hash_name(name)));
                 self.columns.entry(column).or_default().advance_to(order);
@@ -326,7 +339,12 @@ impl NewerAssignments {
     /// Iterates over the hashes of the values that newer writes have left in column `name` of `change`.
     fn iterate_value_hashes(&self, change: &RowChange, name: &str) -> impl Iterator<Item = u64> {
         let hash = compute_cell_hash(&change.table, &change.key, name);
-        let hashes = [hash, compute_modification_hash(hash), compute_trigger_hash(hash)];
+        let hashes = [
+            hash,
+            compute_modification_hash(hash),
+            compute_trigger_hash(hash),
+            compute_unchanged_cell_hash(hash),
+        ];
         hashes.into_iter().filter_map(|hash| self.find_value_hash(hash))
     }
 

@@ -51,7 +51,8 @@ mod working_set;
 
 pub use assignments::{
     Dependence, NewerAssignments, ScriptDependences, TriggerAssignments, TriggerValue,
-    compute_cell_hash, compute_modification_hash, compute_trigger_hash, iterate_assigned_cells,
+    compute_cell_hash, compute_modification_hash, compute_trigger_hash,
+    compute_unchanged_cell_hash, iterate_assigned_cells,
 };
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};

@@ -18,7 +18,8 @@ use lazypage_core::{
 };
 use lazypage_replica::{
     Dependence, FailedWrite, ScriptDependences, TriggerAssignments, TriggerValue, WriteMode,
-    compute_modification_hash, compute_trigger_hash, iterate_assigned_cells,
+    compute_modification_hash, compute_trigger_hash, compute_unchanged_cell_hash,
+    iterate_assigned_cells,
 };
 
 use super::{Rebase, RebasedWrite, is_page_miss};
@@ -87,7 +88,8 @@ fn list_change_hashes((table, key, name): Cell) -> [u64; 3] {
 /// Fails if the value of `cell`, which the resolved `write` is to keep, is that of a newer write that can
 /// still be refused. The resolved write would not be undone then.
 pub(super) fn check_newer_value_is_applied(write: &FailedWrite, cell: Cell) -> Result<()> {
-    let mut hashes = list_change_hashes(cell).into_iter();
+    let hashes @ [hash, ..] = list_change_hashes(cell);
+    let mut hashes = hashes.into_iter().chain([compute_unchanged_cell_hash(hash)]);
     if !hashes.any(|hash| write.newer_assignments.contains_queued_cell(hash)) {
         return Ok(());
     }
@@ -150,9 +152,12 @@ impl Supersession {
             || first_sequence.is_some_and(|sequence| *sequence > write.first_sequence)
     }
 
-    /// Returns whether a trigger of a newer write than `write` has changed a cell.
+    /// Returns whether a trigger of a newer write than `write` has stored a value in a cell.
     pub fn has_newer_trigger_value(&self, write: &FailedWrite, (table, key, name): Cell) -> bool {
-        self.has_newer_assignment(write, compute_trigger_hash(compute_cell_hash(table, key, name)))
+        let hash = compute_cell_hash(table, key, name);
+        self.has_newer_assignment(write, compute_trigger_hash(hash))
+            || (self.has_newer_assignment(write, compute_unchanged_cell_hash(hash))
+                && self.triggers.is_always_assigned(table, name))
     }
 
     /// Returns whether a newer write than `write` has changed `cell` in any way.
@@ -287,8 +292,14 @@ impl Rebase<'_, '_> {
                     let value = self.supersession.triggers.find_value(&change.table, name);
                     !change.source.is_primary() && value != Some(TriggerValue::Chosen)
                 };
+                let is_assigned = |cell: Cell| {
+                    self.supersession.has_newer_change(write, cell)
+                        || self.supersession.has_newer_trigger_value(write, cell)
+                };
                 iterate_assigned_cells(change).any(|cell| {
-                    !is_derived(&cell.0) && write.newer_assignments.has_old_value(change, cell)
+                    !is_derived(&cell.0)
+                        && write.newer_assignments.has_old_value(change, cell)
+                        && is_assigned((&change.table, &change.key, &cell.0))
                 })
             };
             let is_safe = !original.iterate_changes().any(is_replaced);

@@ -44,6 +44,8 @@ struct ColumnSources {
     inputs: TriggerInputs,
     /// Whether one of them fails [`is_unconditional_time`].
     has_other_value: bool,
+    /// How many of the statements in [`TriggerAssignments::update_counts`] assign it without reading it.
+    replacement_count: usize,
 }
 
 /// The columns that the triggers of a schema store, by lowercase table and column. An empty column
@@ -54,6 +56,8 @@ pub struct TriggerAssignments {
     views: BTreeSet<String>,
     /// The tables in which a trigger deletes rows.
     deleted_tables: BTreeSet<String>,
+    /// By table: the number of SET clauses for it in the triggers of other tables.
+    update_counts: BTreeMap<String, usize>,
     /// The declared column names of each table that has a trigger.
     declared_columns: BTreeMap<String, Vec<String>>,
 }
@@ -137,7 +141,12 @@ impl TriggerAssignments {
                 add_inputs(sources, &rest);
                 sources.may_depend_on_rows |= !is_unconditional;
             }
-            for assignment in list_assignments(statement) {
+            let assignments = list_assignments(statement);
+            if let Some(first) = assignments.first().filter(|first| first.target != table) {
+                *self.update_counts.entry(first.target.clone()).or_default() +=
+                    statement.iter().filter(|token| token.is_keyword("SET")).count();
+            }
+            for assignment in assignments {
                 let (target, expression) = (&assignment.target, assignment.expression);
                 for column in assignment.columns {
                     let dependence =
@@ -148,6 +157,8 @@ impl TriggerAssignments {
                     let is_time = is_unconditional_time(expression, condition, &column);
                     let sources = self.add_source(&table, (target.clone(), column), expression);
                     sources.has_other_value |= !is_time;
+                    sources.replacement_count +=
+                        usize::from(*target != table && dependence == Dependence::Independent);
                     add_inputs(sources, expression);
                     sources.value = sources.value.max(is_derived.then_some(TriggerValue::Derived));
                     sources.may_depend_on_rows |=
@@ -208,6 +219,15 @@ impl TriggerAssignments {
         };
         self.find_value(table, column) == Some(TriggerValue::Chosen)
             && [column, ""].iter().filter_map(|name| find_sources(table, name)).all(is_independent)
+    }
+
+    /// Returns whether each update of `table` by a trigger of another table stores a copy in `column`.
+    pub fn is_always_assigned(&self, table: &str, column: &str) -> bool {
+        let update_count = self.update_counts.get(&table.to_ascii_lowercase());
+        self.is_copy(table, column)
+            && self
+                .iterate_sources(table, column)
+                .any(|it| Some(&it.replacement_count) == update_count)
     }
 
     fn iterate_sources(&self, table: &str, column: &str) -> impl Iterator<Item = &ColumnSources> {
