@@ -1,6 +1,6 @@
 # K686: a DELETE after the refusal of a copy removes its source
 
-Status: fixed
+Status: fixed, except for a `script` write that also depends on the current rows (`outbox/k686_relative_script_loses_its_copy`)
 
 **Found by** reading the code, while K519 was fixed.
 
@@ -19,11 +19,9 @@ rows at the force would keep a computed number that has caused the refusal.
 **`script` writes.** They have no expectations that a force could keep. If the source may have changed, the device cancels each retry and the first force, so the write is listed again.
 "mine" pins the recorded rows, and sends a `checked` write. Such a write needs a resolution even if the later write has changed another row of the source.
 
-**Limits.** A statement with an aggregate runs again, since a pinned total would be outdated. So does one that reads a column that it assigns:
-the first version pinned those, and broke `conflicts/k731_mine_drops_script_with_subquery_or_trigger`. A `script` write that never ran on the device has no rows to pin.
-
-If the row of a `bind` is gone, "mine" fails and names the remedies, and "theirs" ends the conflict, with two calls if a row is also assigned. A force is refused again, as for any SQL that fails.
-Binding the recorded values was rejected: an empty `bind` is also how a script states a precondition.
+**Limits.** A script with an aggregate, a `bind`, an increment or a search by subquery runs again as a whole. Pinning such scripts lost increments: K955, and
+`conflicts/k731_mine_drops_script_with_subquery_or_trigger`. A write has one mode, so it cannot pin one statement and leave another unchecked.
+A `script` write that never ran on the device has no rows to pin.
 
 **Tests.** `outbox/k686_delete_after_refused_copy` and `outbox/k686_force_of_copy_after_change_of_its_source`. For `script` writes: `outbox/k686_script_copy_after_delete_of_its_source`
 and `outbox/k686_resolution_of_script_copy`.

@@ -47,7 +47,7 @@ None of these was built.
 - An older write's trigger can store its own time over a newer timestamp, as any offline write does.
 - A newer `script` write counts with the cells of its run on the device.
 - A replica of release 0.4.0 has not stored the cells of its earlier commits. Each value that has changed since the refusal counts as newer (K738).
-- A newer trigger or view that stores the committed value does not count (K950).
+- A newer trigger or view that stores the committed value does not count, unless it is an INSERT trigger that always assigns the column (K950).
 - A queued write supersedes an assignment even if it is discarded after the resolution (K954).
 - A form that saves all columns supersedes all of them.
 - A value that the application has computed counts as a chosen one.

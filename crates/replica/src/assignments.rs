@@ -10,6 +10,7 @@
 mod copies;
 mod expressions;
 mod inputs;
+mod script_copies;
 mod triggers;
 mod unchanged_cells;
 
@@ -27,6 +28,7 @@ use lazypage_core::{
         Value, hash_name, is_placeholder,
     },
 };
+pub(crate) use script_copies::is_plain_copy;
 use serde::{Deserialize, Serialize};
 pub use triggers::{TriggerAssignments, TriggerValue};
 pub use unchanged_cells::compute_unchanged_cell_hash;

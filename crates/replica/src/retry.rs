@@ -9,11 +9,11 @@
 
 mod void_rowids;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, bail, error,
-    script::{ReuseCheck, Script, ScriptAccesses, Statement, hash_name, tokens::tokenize},
+    script::{ReuseCheck, Script, ScriptAccesses, Statement, tokens::tokenize},
     wire::WriteRef,
 };
 pub use void_rowids::find_value_integers;
@@ -23,11 +23,11 @@ pub(crate) use void_rowids::{
 };
 
 use crate::{
-    Dependence, EntryState, OutboxEntry, ReplicaState, ScriptDependences, WriteMode,
-    assignments::Assignments, derive_retry_id, ledger::Change,
+    EntryState, OutboxEntry, ReplicaState, WriteMode,
+    assignments::{Assignments, is_plain_copy},
+    derive_retry_id,
+    ledger::Change,
 };
-
-const AGGREGATES: [&str; 6] = ["avg", "count", "max", "min", "sum", "total"];
 
 impl OutboxEntry {
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
@@ -43,37 +43,10 @@ impl OutboxEntry {
 fn is_copy(statement: &Statement) -> bool {
     let is_used = |tables: &[_]| !tables.is_empty() || !statement.bind.is_empty();
     statement.expect.as_ref().is_some_and(|expectation| is_used(&expectation.tables))
-        && may_store_query_result(statement)
-}
-
-fn may_store_query_result(statement: &Statement) -> bool {
-    tokenize(&statement.sql).skip(1).any(|it| it.is_keyword("SELECT") || it.is_keyword("FROM"))
+        && tokenize(&statement.sql)
+            .skip(1)
+            .any(|it| it.is_keyword("SELECT") || it.is_keyword("FROM"))
         && !tokenize(&statement.sql).next().is_some_and(|token| token.is_keyword("DELETE"))
-}
-
-/// Returns whether the recorded `script` write has stored or bound values that a query has read. A statement
-/// that has an aggregate, or reads a column that it assigns, is meant to run on the current rows.
-fn has_unchecked_copy(script: &Script, accesses: &ScriptAccesses) -> bool {
-    let mut dependences = ScriptDependences::new(script);
-    let (mut writing_indexes, mut relative_indexes) = (BTreeSet::new(), BTreeSet::new());
-    for change in script.write_set.iterate_changes().filter(|it| it.source.is_primary()) {
-        let is_relative = change.columns.iter().any(|(name, ..)| {
-            dependences.find_dependence(change, name) >= Dependence::Queried
-                && accesses.may_read_column(hash_name(&change.table), hash_name(name))
-        });
-        writing_indexes.insert(change.statement_index as usize);
-        relative_indexes.extend(is_relative.then_some(change.statement_index as usize));
-    }
-    script.statements.iter().enumerate().any(|(index, statement)| {
-        let tokens = Vec::from_iter(tokenize(&statement.sql));
-        let has_aggregate = tokens.windows(2).any(|call| {
-            call[1].text == "(" && AGGREGATES.iter().any(|name| call[0].is_keyword(name))
-        });
-        may_store_query_result(statement)
-            && !has_aggregate
-            && !relative_indexes.contains(&index)
-            && (!statement.bind.is_empty() || writing_indexes.contains(&index))
-    })
 }
 
 impl ReplicaState {
@@ -82,7 +55,7 @@ impl ReplicaState {
     pub(crate) fn has_outdated_copy(&self, entry: &OutboxEntry, script: &Script) -> bool {
         entry.mode == WriteMode::Script
             && entry.is_recorded
-            && has_unchecked_copy(script, &entry.accesses)
+            && is_plain_copy(script)
             && self.has_changed_source(entry)
     }
 

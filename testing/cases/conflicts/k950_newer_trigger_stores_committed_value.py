@@ -1,7 +1,7 @@
 """Input: a device's write is refused for a second statement. A newer write of the device assigns the same cell through a
 trigger or a view, and commits. The device then keeps mine.
 Expected (resolve-conflicts.md): the job is that of both writes, in their order, in plain SQLite.
-Fault: a newer trigger or view that stores the committed value does not count, and the older value replaces it.
+Fault: a newer view that stores the committed value does not count, and the older value replaces it.
 """
 
 import itertools

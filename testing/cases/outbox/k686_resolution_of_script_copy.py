@@ -1,8 +1,8 @@
 """Input: a `script` write that copies a draft is refused for its guard, or is blocked by such a write. The device then
 changes a draft, and the office undoes its change. The device keeps mine, at once or after a retry or force, or forces
-the write twice. A write that binds the draft's text, and one that stores an aggregate, follow the same steps.
+the write twice. A write that stores an aggregate follows the same steps.
 Expected (P7): "mine" stores the text that the device copied, and only a second force runs on the current rows. An
-aggregate is computed again. If the bound row is gone, "mine" fails with a remedy, and "theirs" ends the conflict.
+aggregate is computed again.
 Fault: the write commits without the text.
 """
 
@@ -21,10 +21,6 @@ DEPENDENT_GUARD = Statement("UPDATE job SET status = 'closed' WHERE id = 1 AND s
 COPIES = {
     "INSERT": [Statement("INSERT INTO report(body) SELECT body FROM draft WHERE id = 1")],
     "UPDATE": [Statement("UPDATE job SET note = (SELECT body FROM draft WHERE id = 1)")],
-    "bind": [
-        Statement("SELECT body FROM draft WHERE id = 1", bind=["body"]),
-        Statement("INSERT INTO report(body) VALUES (:body)"),
-    ],
 }
 # Each with the text that a copy of the current rows stores.
 NEWER_WRITES = {
@@ -60,12 +56,6 @@ def run_actions(copy: list, newer_sql: str, is_blocked: bool, actions: tuple) ->
 cluster = Cluster("--shards", 1)
 for name, newer_sql, is_blocked in itertools.product(COPIES, NEWER_WRITES, (False, True)):
     title = f"{name}, {newer_sql}, blocked {is_blocked}"
-    if name == "bind" and not NEWER_WRITES[newer_sql]:
-        actions = ("mine",) * (1 + is_blocked) + ("theirs",)
-        rows, errors, failed_count = run_actions(COPIES[name], newer_sql, is_blocked, actions)
-        has_remedy = len(errors) == 1 and "choose another resolution" in str(errors[0])
-        check_result(title, has_remedy and not rows and not failed_count, (errors, failed_count))
-        continue
     for actions, expected in (
         (("mine",), [("valve",)]),
         (("retry", "mine"), [("valve",)]),

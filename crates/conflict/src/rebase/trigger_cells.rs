@@ -22,20 +22,23 @@ use crate::{
 };
 
 impl Rebase<'_, '_> {
+    /// Returns whether a newer write than `write` may have fired a trigger that assigns `cell` on a version
+    /// of a row which lacked `change`.
+    fn is_shared_firing_row(&self, write: &FailedWrite, change: &RowChange, cell: Cell) -> bool {
+        let state = &self.supersession;
+        let mut names = state.triggers.list_firing_columns(cell.0, cell.2, &change.table).iter();
+        names.any(|name| state.has_newer_change(write, (&change.table, &change.key, name)))
+    }
+
     /// Returns whether the trigger of a newer write would have stored the same value in `cell` if `write`,
     /// whose run is `recording`, had preceded it. The columns `restored` of that row do not count as changed.
     fn is_newer_trigger_independent(
         &self,
         (write, recording): (&FailedWrite, &Recording),
-        (table, _, name): Cell,
+        cell @ (table, _, name): Cell,
         restored: &[ColumnConflict],
     ) -> bool {
         let state = &self.supersession;
-        // A newer write has fired its trigger on a version of that row which lacked `change`.
-        let is_shared_firing_row = |change: &RowChange| {
-            let mut names = state.triggers.list_firing_columns(table, name, &change.table).iter();
-            names.any(|it| state.has_newer_change(write, (&change.table, &change.key, it)))
-        };
         let mut accesses = state.accesses.as_ref().unwrap_or(&write.accesses).clone();
         if let ScriptAccesses::Listed { written, .. } = &mut accesses {
             for column in restored {
@@ -44,7 +47,7 @@ impl Rebase<'_, '_> {
             }
         }
         state.triggers.has_unchanged_inputs(table, name, &accesses)
-            && !recording.iterate_changes().any(is_shared_firing_row)
+            && !recording.iterate_changes().any(|it| self.is_shared_firing_row(write, it, cell))
     }
 
     /// Returns whether `write` cannot have affected the newer value of `cell`.
@@ -56,17 +59,24 @@ impl Rebase<'_, '_> {
 
     /// Returns whether a trigger that assigns `cell` has fired on a cell in which `recording` of `write`
     /// changes a newer value. The conflict has listed that change, or it builds on the newer value.
+    /// That also holds if the newer trigger has copied a value that `write` replaces in their common firing row.
     fn follows_resolved_cell(
         &self,
         write: &FailedWrite,
         recording: &Recording,
         cell: Cell,
+        column: &ColumnConflict,
     ) -> bool {
         let ((table, _, name), state) = (cell, &self.supersession);
         recording.iterate_changes().filter(|change| change.source.is_primary()).any(|change| {
             !state.triggers.list_firing_columns(table, name, &change.table).is_empty()
                 && change.columns.iter().any(|(name, old, new)| {
-                    old != new && state.has_newer_change(write, (&change.table, &change.key, name))
+                    let is_copied = old.to_abbreviated() == column.theirs
+                        && new.to_abbreviated() == column.mine
+                        && self.is_shared_firing_row(write, change, cell);
+                    is_copied
+                        || (old != new
+                            && state.has_newer_change(write, (&change.table, &change.key, name)))
                 })
         })
     }
@@ -197,7 +207,7 @@ impl Rebase<'_, '_> {
                     let error = error!(
                         InvalidArgument,
                         "a trigger of write {} would compute {}.{name} from an older {} than a later write of \
-                         this device has assigned: keep theirs, or force or discard the write",
+                         this device has assigned: force or discard the write",
                         write.id,
                         row.table,
                         input.name
@@ -223,7 +233,7 @@ impl Rebase<'_, '_> {
             let recorded = state.trigger_values.get(&compute_cell_hash(table, key, name));
             let is_derived = recorded.is_some_and(|value| *value != column.mine)
                 || state.triggers.selects_extremum(table, name)
-                || self.follows_resolved_cell(write, resolved, (table, key, name));
+                || self.follows_resolved_cell(write, resolved, (table, key, name), column);
             !self.is_timestamp_column(table, name)
                 && !self.is_derived_column(table, name)
                 && !is_derived
@@ -240,7 +250,7 @@ impl Rebase<'_, '_> {
         let error = error!(
             InvalidArgument,
             "a trigger of write {} would overwrite {table}.{}, which a later write of this device has \
-             assigned: keep theirs, or force or discard the write",
+             assigned: force or discard the write",
             write.id,
             column.name
         );

@@ -42,7 +42,7 @@ struct ColumnSources {
     /// The columns by which they select their rows.
     key_columns: BTreeSet<String>,
     inputs: TriggerInputs,
-    /// Whether one of them fails [`is_unconditional_time`].
+    /// Whether one of them stores another value than the current time, or has a condition.
     has_other_value: bool,
     /// How many of the statements in [`TriggerAssignments::update_counts`] assign it without reading it.
     replacement_count: usize,
@@ -72,12 +72,29 @@ fn reads_time(expression: &[Token]) -> bool {
         })
 }
 
-/// Returns whether `expression` reads the time and no column, and the WHEN clause `condition` reads only `column`.
-fn is_unconditional_time(expression: &[Token], condition: &[Token], column: &str) -> bool {
+/// Returns whether `expression` is the current time in some format, without an offset.
+fn is_current_time(expression: &[Token]) -> bool {
+    const WORDS: &str = "( ) , * 1000 CAST AS INT INTEGER date time datetime julianday unixepoch strftime \
+        'now' 'subsec' 'localtime' CURRENT_TIMESTAMP CURRENT_DATE CURRENT_TIME";
     reads_time(expression)
-        && !reads_other_column(expression, "", true)
-        && !has_query(condition)
+        && expression.iter().all(|token| {
+            token.text.starts_with("'%") || WORDS.split(' ').any(|word| token.is_keyword(word))
+        })
+}
+
+/// Returns whether the WHEN clause `condition` reads only `column`, and the WHERE clause `selection` only
+/// compares stored columns with those of the firing row.
+fn is_unconditional_assignment(condition: &[Token], selection: &[Token], column: &str) -> bool {
+    let is_firing_row = |token| is_any_keyword(Some(token), &["new", "old"]);
+    let mut terms = selection.split(|token| is_any_keyword(Some(token), &["WHERE", "AND", "OR"]));
+    !has_query(condition)
         && condition.windows(2).all(|it| it[0].text != "." || normalize_name(&it[1]) == column)
+        && terms.all(|term| match term {
+            [first, .., Token { text: "=", .. }, row, _, _] => {
+                !is_firing_row(first) && is_firing_row(row)
+            }
+            _ => term.is_empty(),
+        })
 }
 
 /// Returns whether `expression`, which has no subquery, names a stored column other than `column`.
@@ -154,7 +171,8 @@ impl TriggerAssignments {
                     let is_derived = dependence == Dependence::Certain
                         || (!has_query(expression)
                             && reads_other_column(expression, &column, *target == table));
-                    let is_time = is_unconditional_time(expression, condition, &column);
+                    let is_time = is_current_time(expression)
+                        && is_unconditional_assignment(condition, selection, &column);
                     let sources = self.add_source(&table, (target.clone(), column), expression);
                     sources.has_other_value |= !is_time;
                     sources.replacement_count +=
