@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use lazypage_core::{Digest, ErrorKind, Result, wire::ClusterIdentity};
+use lazypage_core::{Digest, Error, ErrorKind, Result, wire::ClusterIdentity};
 use lazypage_layers::StoredObject;
 use parking_lot::Mutex;
 
@@ -220,7 +220,8 @@ async fn delete_blobs(
 }
 
 /// Returns the paths of all complete, truncated and temporary copies of the objects that are garbage. It
-/// returns `None` if another process has deleted one of `root_points` or `holds` meanwhile.
+/// returns `None` if another process has deleted one of `root_points` or `holds` meanwhile, or if a state of
+/// one is damaged. It fails if that is the newest point.
 async fn find_garbage(
     repository: &Repository,
     root_points: Vec<&RestorePoint>,
@@ -234,8 +235,12 @@ async fn find_garbage(
         match repository.read_point_objects(point).await {
             Ok(objects) => garbage.retain(|(object, _)| objects.is_garbage(object)),
             Err(error) => {
-                let is_listed = repository.list_points().await?.contains_point(point);
-                return if is_listed { Err(error) } else { Ok(None) };
+                let listing = repository.list_points().await?;
+                return match listing.contains_point(point) {
+                    true if point.sequence == listing.get_newest_sequence() => Err(error),
+                    true => tolerate_damage(error).map(|()| None),
+                    false => Ok(None),
+                };
             }
         }
     }
@@ -254,11 +259,20 @@ async fn find_garbage(
             Ok(objects) => garbage.retain(|(object, _)| !objects.referenced.contains(object)),
             Err(error) => {
                 let is_held = repository.read_hold(hold.cluster_id).await?.as_ref() == Some(hold);
-                return if is_held { Err(error) } else { Ok(None) };
+                return if is_held { tolerate_damage(error).map(|()| None) } else { Ok(None) };
             }
         }
     }
     Ok(Some(garbage.into_iter().map(|(_, path)| path).collect()))
+}
+
+/// A damaged state of an earlier point or of a hold does not fail a round, which cannot repair it.
+fn tolerate_damage(error: Error) -> Result<()> {
+    if error.kind != ErrorKind::Corrupt {
+        return Err(error);
+    }
+    tracing::warn!(%error, "no object is deleted until the restore point or hold with that state ends");
+    Ok(())
 }
 
 #[cfg(test)]

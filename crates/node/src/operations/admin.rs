@@ -6,6 +6,7 @@ use lazypage_core::{
     wire::{AdminReply, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
 };
 use lazypage_shard::{CreateRequest, ForkRequest};
+use lazypage_transport::token::ALL_VOLUMES;
 
 use super::{
     Context,
@@ -44,6 +45,12 @@ pub async fn run_admin_operation(
             }
             let info = VolumeInfo { leader: context.node.name.clone(), ..info };
             return context.sink.send_frame(&Frame::Admin(AdminReply::Volume(info))).await;
+        }
+        if name == ALL_VOLUMES {
+            bail!(
+                InvalidArgument,
+                "a volume cannot be named {name:?}, which in a token means all volumes"
+            );
         }
     }
     if matches!(operation, Create { .. }) {

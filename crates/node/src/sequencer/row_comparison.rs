@@ -3,7 +3,10 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use lazypage_core::{ErrorKind, Lsn, PageIndex, Result, bail, script::RowidSet};
+use lazypage_core::{
+    ErrorKind, Lsn, PageIndex, Result, bail,
+    script::{KeyCoverage, RowidSet, TableChange},
+};
 use lazypage_shard::SnapshotView;
 use lazypage_sqlite_format::snapshots::{Database, Failure, PageSource, SnapshotComparison};
 
@@ -14,6 +17,10 @@ const MAX_READ_BYTES: usize = 32 << 20;
 /// Beyond this many bytes, each read yields its thread. In a volume's turn, that moves the comparison off
 /// the serial path.
 const MAX_INLINE_BYTES: usize = 256 << 10;
+/// The limits on the commits that are searched for rewrites, on one batch of those, and on the rewrites.
+const MAX_SEARCHED_COMMIT_COUNT: u64 = 4096;
+const COMMITS_PER_BATCH: u64 = 64;
+const MAX_REWRITE_COUNT: usize = 32;
 
 struct LimitedSnapshot {
     view: SnapshotView,
@@ -59,6 +66,64 @@ pub(super) async fn find_differing_rows(
             _ => Err(error),
         },
     }
+}
+
+/// Returns those `rowids` of `table` that differ across one of its rewrites after `since`, up to `until`.
+/// Key lists decide about the other commits. It returns all if [`list_rewrites`] has no result.
+pub(super) async fn find_rows_changed_by_rewrites(
+    sequencer: &Sequencer,
+    [since, until]: [Lsn; 2],
+    table: &str,
+    rowids: RowidSet,
+) -> Result<RowidSet> {
+    let lsns = match list_rewrites(sequencer, [since, until], table).await {
+        Err(error) if error.kind == ErrorKind::SnapshotExpired => None,
+        lsns => lsns?,
+    };
+    let Some(lsns) = lsns else { return Ok(rowids) };
+    let (mut kept, mut changed) = (rowids, RowidSet::default());
+    for lsn in lsns {
+        if !kept.is_empty() {
+            let differing =
+                find_differing_rows(sequencer, [lsn - 1, lsn], table, kept.clone()).await?;
+            differing.iter_ranges().for_each(|range| kept.remove_range(range));
+            changed.extend(differing.iter_ranges());
+        }
+    }
+    Ok(changed)
+}
+
+/// Returns the commits after `since`, up to `until`, that have no key list or rewrite `table` as a whole.
+/// It returns `None` above the limits, if a commit is not retained, or if one gives the name to another table.
+async fn list_rewrites(
+    sequencer: &Sequencer,
+    [since, until]: [Lsn; 2],
+    table: &str,
+) -> Result<Option<Vec<Lsn>>> {
+    if until > since + MAX_SEARCHED_COMMIT_COUNT {
+        return Ok(None);
+    }
+    let (volume_id, mut lsns) = (sequencer.get_head().snapshot.volume_id, Vec::new());
+    for start_lsn in (since..until).step_by(COMMITS_PER_BATCH as usize) {
+        if start_lsn > since {
+            tokio::task::yield_now().await;
+        }
+        let end_lsn = until.min(start_lsn + COMMITS_PER_BATCH);
+        let (_, commits) = sequencer.shard.open_commits(volume_id, start_lsn, end_lsn).await?;
+        if (commits.len() as u64) < end_lsn - start_lsn {
+            return Ok(None);
+        }
+        for (record, _) in commits {
+            let keys = record.keys.decode_list()?;
+            match (keys.coverage, keys.find_table(table).map(|it| &it.change)) {
+                (KeyCoverage::Complete, None | Some(TableChange::None)) => {}
+                (KeyCoverage::Unknown, _)
+                | (KeyCoverage::Complete, Some(TableChange::Rewritten)) => lsns.push(record.lsn),
+                _ => return Ok(None),
+            }
+        }
+    }
+    Ok((lsns.len() <= MAX_REWRITE_COUNT).then_some(lsns))
 }
 
 async fn compare_rows(

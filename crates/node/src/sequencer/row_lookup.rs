@@ -14,7 +14,10 @@ use lazypage_core::{
     wire::{WriteRef, derive_retry_id},
 };
 
-use super::{Sequencer, row_comparison::find_differing_rows};
+use super::{
+    Sequencer,
+    row_comparison::{find_differing_rows, find_rows_changed_by_rewrites},
+};
 
 /// A lookup yields its thread after this many units of work, each below a microsecond. In a volume's
 /// turn, that moves the lookup off the serial path.
@@ -213,6 +216,12 @@ impl RowView {
                     find_differing_rows(keys.sequencer, [view_lsn, lsn], table, candidates);
                 candidates = Box::pin(search).await?;
             }
+        }
+        // An update before a rewrite is no difference either, such as an earlier write with the same token.
+        if !candidates.is_empty() && !lineage.has_other_table() && !lineage.has_restore() {
+            let lsns = [view_lsn, lineage.get_rewrite_lsn()];
+            let search = find_rows_changed_by_rewrites(keys.sequencer, lsns, table, candidates);
+            candidates = Box::pin(search).await?;
         }
         fates.extend(candidates.iter_ranges().map(|range| (range, RowFate::Replaced(head_lsn))));
         Ok(fates)

@@ -101,8 +101,12 @@ impl TableLineage {
     /// Returns whether a VACUUM, a rebuild or a commit without a key list may have given the table's
     /// rowids to other rows.
     pub fn may_be_renumbered(&self) -> bool {
-        self.get_rewrite_lsn() > self.since
-            || self.members.iter().any(|member| member.arrival_lsn.is_some())
+        self.get_rewrite_lsn() > self.since || self.has_other_table()
+    }
+
+    /// Returns whether another table than the view's has had the name since.
+    pub fn has_other_table(&self) -> bool {
+        self.members.iter().any(|member| member.arrival_lsn.is_some())
     }
 
     /// Returns whether a restore follows the view.
@@ -127,7 +131,7 @@ impl TableLineage {
         }
         let rewrite_lsn = self.get_rewrite_lsn();
         let has_unlisted_deletes = rewrite_lsn > self.since || self.restore_lsn.is_some();
-        let has_other_table = self.members.iter().any(|member| member.arrival_lsn.is_some());
+        let has_other_table = self.has_other_table();
 
         let mut fates: FateMap =
             if has_unlisted_deletes || has_other_table || self.unlisted.is_rewritten {
