@@ -268,8 +268,9 @@ def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]
     listed_value = superseded["cells"][0]["theirs"]
     yield "WrongResolution", mutate_event(final, jobs=[(1, "initial", listed_value)])
     newer = find_event("write_invoke", lambda event: event["row_name"] == "newer")
-    for fields in {"device": "d2"}, {"time": superseded["time"] + 1}, {"time": 0.0}:
-        yield "UnseenOverwrite", mutate_event(newer, **fields)
+    yield "UnseenOverwrite", mutate_event(newer, device="d2")
+    for write_time in superseded["time"] + 1, 0.0:
+        yield "UnseenOverwrite", mutate_event(newer, time=write_time)
     yield "WrongRowid", mutate_event(final, parents=[(0, id_) for _, id_ in final["parents"]])
     unseen_events = [
         event | {"cells": [cell | {"theirs": "unknown"} for cell in event["cells"]]}
