@@ -15,6 +15,6 @@ built-in's key even on a synced device. `integrity_check` failed.
 
 **Cost.** Each such script lists the connection's functions. One that calls a replaced function directly is now refused, where it ran the built-in one.
 
-**Limits.** An index that is added between the last sync and the commit of a resolved COMMIT is not noticed. `lazypage_query` still runs the built-in function.
+**Limits.** An index that is added between the last sync and the commit of a resolved COMMIT is not noticed, nor is any later index on a replaced function (K1009). `lazypage_query` still runs the built-in function.
 
 **Tests.** `extension/new_index_uses_replaced_collation` and `extension/script_stores_key_of_replaced_function`.

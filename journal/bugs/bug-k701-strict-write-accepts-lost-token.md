@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** The time of a token without a volume id selects its history. Pages carry no such time, so their token counts as current.
 
-[K750](bug-k750-earlier-offline-token-changes-other-row.md) has the fix that was undone. Its case shows this bug with `--mode=strict`, in which its control fails too.
+[K750](bug-k750-earlier-offline-token-changes-other-row.md) has the fix that was undone. Its case shows this bug too.

@@ -65,6 +65,7 @@ probably helps Brotli less. Not tried: leaving out the servers' shared catalogs,
 
 Before 0.5.0, the module reached 1,650,683 bytes. Skipping `merge-similar-functions`, `code-folding` and `local-cse`, with an inlining limit of 40, gave 1,643,721 and is kept.
 Also skipping `code-pushing` gave 1,646,247, or 1,640,502 with `--flatten --rereloop`. The effect on speed was not measured.
+Two builds of nearly equal code in different directories then gave 1,645,126 and 1,648,045 bytes. The limit was raised from 1,650,000 to 1,660,000, so that it exceeds that variation.
 
 ## Tabs
 One OPFS handle per file means one owner.

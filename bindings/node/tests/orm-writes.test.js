@@ -86,10 +86,10 @@ test("Kysely's migrator waits for a renewed reservation beyond its timeout, and 
 });
 
 test("Kysely's migrator needs only read access if nothing is pending", async (context) => {
-  createVolume("migrated", "CREATE TABLE counter (value)");
+  createVolume("read-only-migration", "CREATE TABLE counter (value)");
   const provider = { getMigrations: async () => ({ 0: { up: async () => {} } }) };
-  await new Migrator({ db: kysely(await openTestReplica(context, "migrated")), provider }).migrateToLatest();
-  const replica = await openTestReplica(context, "migrated", { token: runLazypage("token", "create", "--volume", "migrated", "--access", "read").token });
+  await new Migrator({ db: kysely(await openTestReplica(context, "read-only-migration")), provider }).migrateToLatest();
+  const replica = await openTestReplica(context, "read-only-migration", { token: runLazypage("token", "create", "--volume", "read-only-migration", "--access", "read").token });
   for (const db of [kysely(replica), new Kysely({ dialect: new LazypageDialect(replica) })]) {
     assert.deepEqual(await new Migrator({ db, provider }).migrateToLatest(), { results: [] });
   }

@@ -232,6 +232,7 @@ impl Assignments {
             let unchanged_cells = change.columns.iter().filter_map(|cell @ (name, old, new)| {
                 (is_triggered
                     && old == new
+                    && !entry.accesses.may_read_column(table, hash_name(name))
                     && is_named_column(&entry.accesses, &change.table, name))
                 .then(|| compute_cell_hash(&change.table, &change.key, name))
                 .map(|hash| (cell, compute_unchanged_cell_hash(hash)))

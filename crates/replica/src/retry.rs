@@ -55,7 +55,7 @@ impl ReplicaState {
     pub(crate) fn has_outdated_copy(&self, entry: &OutboxEntry, script: &Script) -> bool {
         entry.mode == WriteMode::Script
             && entry.is_recorded
-            && is_plain_copy(script)
+            && is_plain_copy(script, &entry.accesses)
             && self.has_changed_source(entry)
     }
 

@@ -1,6 +1,6 @@
 """Input: a device of release 0.4.0 has synced job 2, whose commit a backup restore then loses. Another job
 gets rowid 2. The device, which has not synced since, reads job 2 into a form. It then syncs and saves with
-the form's read token. In the control, it has read the form before the restore.
+the form's read token. In the control, it has read the form before the restore. So it has for a `strict` save (K701).
 Expected (P8.2, K582): a conflict, because the rowid belongs to another row.
 Fault: a token without a volume id is dated by its query. A replica also answers queries from a lost
 history after the restore, so the server takes the token for one of the new history.
@@ -35,24 +35,25 @@ def read_form(volume: str) -> str:
 
 primary = Cluster("--shards", 1)
 root, backup_directory = primary.create_path(), primary.create_path()
-control_volume, volume = (primary.create_volume(SETUP_SQL) for _ in range(2))
+control_volume, volume, strict_volume = (primary.create_volume(SETUP_SQL) for _ in range(3))
 assert run_backup(backup_directory).returncode == 0
-for name in (control_volume, volume):
+for name in (control_volume, volume, strict_volume):
     primary.client.execute_remote(name, INSERT_SQL, ("lost customer",))
     assert run_device(name, READ_SQL).returncode == 0
-control_token = read_form(control_volume)
+control_token, strict_token = read_form(control_volume), read_form(strict_volume)
 primary.run_command("down")
 
 standby = Cluster("--shards", 1)
 assert run_restore(backup_directory).returncode == 0
-for label, name, token in (
-    ("control: read before the restore", control_volume, control_token),
-    ("read offline after the restore", volume, read_form(volume)),
+for label, name, token, mode in (
+    ("control: read before the restore", control_volume, control_token, "checked"),
+    ("read offline after the restore", volume, read_form(volume), "checked"),
+    ("a strict save", strict_volume, strict_token, "strict"),
 ):
     standby.client.execute_remote(name, INSERT_SQL, ("other customer",))
     run_device(name, READ_SQL)  # It may report `VolumeRecreated`.
     assert run_device(name, READ_SQL).returncode == 0
-    result = run_device(name, EDIT_SQL, "--mode=checked", "--based-on", token)
+    result = run_device(name, EDIT_SQL, f"--mode={mode}", "--based-on", token)
     rows = standby.client.query_remote(name, "SELECT * FROM job WHERE id = 2").rows
     assert result.returncode != 2, result.stderr
     check_result(label, rows == [(2, "other customer", "scheduled")], (result.returncode, rows))

@@ -25,7 +25,8 @@ CURRENT_VALUE, CURRENT_LSN = "door code none", 3
 QUERY = "SELECT json_extract(1, content) FROM note"  # Its error message quotes `content`.
 FIND_OUTCOME, OUTCOME_FRAME = 5, 4
 
-cluster = Cluster()
+# The requests go to one node, so no other may take over the shard.
+cluster = Cluster("--nodes", 1)
 volume = cluster.create_volume("CREATE TABLE note(content)")
 office = cluster.open_replica(volume)
 office.execute("INSERT INTO note VALUES (?)", (ERASED_VALUE,))

@@ -59,9 +59,11 @@ impl ReplacedBuiltins {
         Ok(())
     }
 
-    /// Fails if the script of an offline COMMIT in the outbox uses one. Such a script names none, and
-    /// another device may have added an index since its check.
-    pub fn check_outbox(&self, replica: &Replica) -> Result<()> {
+    /// Fails if the script of an offline COMMIT in the outbox uses a replaced collation. Such a script
+    /// names none, and another device may have added an index since its check. A function does not count,
+    /// because a COMMIT may use one outside indexes and generated columns.
+    pub fn check_outbox(mut self, replica: &Replica) -> Result<()> {
+        self.functions.clear();
         if self.is_empty() {
             return Ok(());
         }

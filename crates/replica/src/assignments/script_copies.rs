@@ -3,10 +3,8 @@
 //! Invariant: a script with a statement that is meant to run on the current rows is not one of them. Its
 //! recorded result would overwrite the commits that have followed the recording.
 
-use std::collections::BTreeSet;
-
 use lazypage_core::script::{
-    Script,
+    RowChange, RowChangeKind, Script, ScriptAccesses, hash_name,
     tokens::{Token, tokenize},
 };
 
@@ -16,6 +14,7 @@ use super::{
         Assignment, Dependence, classify_expression, find_terminator, is_any_keyword,
         list_assignments, normalize_name,
     },
+    iterate_assigned_cells,
     triggers::reads_other_column,
 };
 
@@ -48,17 +47,44 @@ fn is_relative_statement(tokens: &[Token]) -> bool {
         || !list_assignments(tokens).iter().all(is_constant_or_copy)
 }
 
+/// Returns whether a write with `accesses` may have read a column that `change` of `script` overwrites, also
+/// through a view or a CTE.
+fn may_read_overwritten_column(
+    script: &Script,
+    change: &RowChange,
+    accesses: &ScriptAccesses,
+) -> bool {
+    let is_read = |name: &str| accesses.may_read_column(hash_name(&change.table), hash_name(name));
+    match change.kind {
+        RowChangeKind::Insert => false,
+        // REPLACE deletes the row that it overwrites.
+        RowChangeKind::Delete => script.write_set.iterate_changes().any(|other| {
+            other.kind == RowChangeKind::Insert
+                && (other.statement_index, &other.table) == (change.statement_index, &change.table)
+        }),
+        RowChangeKind::Update => iterate_assigned_cells(change).any(|(name, ..)| is_read(name)),
+    }
+}
+
 /// Returns whether the recorded `script` has stored the result of a query, and otherwise only constants.
-pub(crate) fn is_plain_copy(script: &Script) -> bool {
-    let changes = script.write_set.iterate_changes().filter(|it| it.source.is_primary());
-    let indexes = BTreeSet::from_iter(changes.map(|change| change.statement_index as usize));
+pub(crate) fn is_plain_copy(script: &Script, accesses: &ScriptAccesses) -> bool {
     let mut has_copy = false;
     for (index, statement) in script.statements.iter().enumerate() {
         let tokens = Vec::from_iter(tokenize(&statement.sql));
         if !statement.bind.is_empty() || is_relative_statement(&tokens) {
             return false;
         }
-        has_copy |= has_query(&tokens) && indexes.contains(&index);
+        if !has_query(&tokens) {
+            continue;
+        }
+        for change in script.write_set.iterate_changes() {
+            if change.statement_index as usize == index && change.source.is_primary() {
+                if may_read_overwritten_column(script, change, accesses) {
+                    return false;
+                }
+                has_copy = true;
+            }
+        }
     }
     has_copy
 }

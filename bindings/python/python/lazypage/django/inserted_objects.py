@@ -4,11 +4,13 @@ Another device's row can take the key of a refused INSERT. An instance that kept
 that row in the next attempt, or refer to it. A deleted instance has lost its key.
 """
 
+import functools
 import itertools
 from collections.abc import Iterable
 from contextvars import ContextVar
 from typing import Any
 
+from django.db.models import QuerySet
 from django.db.models.deletion import Collector
 from django.db.models.signals import pre_save
 
@@ -59,6 +61,16 @@ def _record_saved_instance(instance: Any, using: str, **_arguments: object) -> N
 
 
 _delete_instances = Collector.delete
+_update_instances = QuerySet.bulk_update
+
+
+@functools.wraps(_update_instances)
+def _record_and_update_instances(queryset: Any, objs: Any, *arguments: Any, **options: Any) -> Any:
+    if attempts := current_attempts.get():
+        objs = list(objs)
+        # The database is not yet selected. Restoring another one's instance changes none of its keys.
+        attempts[-1].add_instances(objs)
+    return _update_instances(queryset, objs, *arguments, **options)
 
 
 def _record_and_delete_instances(collector: Any) -> Any:
@@ -70,3 +82,5 @@ def _record_and_delete_instances(collector: Any) -> Any:
 pre_save.connect(_record_saved_instance)
 # A receiver of `pre_delete` would make every deletion load its rows.
 Collector.delete = _record_and_delete_instances
+# It sends no signal.
+QuerySet.bulk_update = _record_and_update_instances
