@@ -68,7 +68,7 @@ _update_instances = QuerySet.bulk_update
 def _record_and_update_instances(queryset: Any, objs: Any, *arguments: Any, **options: Any) -> Any:
     if attempts := current_attempts.get():
         objs = list(objs)
-        # The database is not yet selected. Restoring another one's instance changes none of its keys.
+        # The database is not yet selected. The keys of another one's instance stay as they are.
         attempts[-1].add_instances(objs)
     return _update_instances(queryset, objs, *arguments, **options)
 
